@@ -17,4 +17,4 @@
 - **Cost.** Five calls a second from the leader to each busy or late indexer, for at most half of the tier.
 - **Limit.** The raised timeout still applies if most indexers are busy or late, if the indexer's own link or event loop has a queue, and in those 5 minutes. Silence is then no evidence of a failure.
 - **Tests.** `tests/reproductions/late_heartbeats_delay_failover.py`, `pause_of_a_busy_indexer_with_late_heartbeats_is_detected_in_time_if_its_peers_have_capacity` and
-  `pings_tell_a_pause_from_a_queue_and_are_suspended_after_a_short_pause`. `tests/reproductions/shared_late_heartbeats_delay_failover.py` is an expected failure for the limit.
+  `pings_tell_a_pause_from_a_queue_and_are_suspended_after_a_short_pause`. `tests/reproductions/shared_late_heartbeats_delay_failover.py` passes since one late heartbeat of any length counts as an interruption.

@@ -4,7 +4,7 @@ Trigger: the leader and one of three indexers are cut off by a firewall that res
 Control: the standby is cut off in place of the leader.
 """
 
-# Expected failure: depends on timing
+# Cores: exclusive
 
 import time
 

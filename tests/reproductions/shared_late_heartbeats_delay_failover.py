@@ -2,11 +2,9 @@
 
 Trigger: all three indexers are paused for 0.7 s and run for 0.6 s. One then gets a lasting SIGSTOP.
 Control: only the lasting SIGSTOP.
-
-Cause: that looks like an overload, in which a false failover could cascade, so the timeout is three times the gap.
 """
 
-# Expected failure: depends on timing
+# Cores: exclusive
 
 from heartbeat_support import check_failover
 from script_support import run_reproduction

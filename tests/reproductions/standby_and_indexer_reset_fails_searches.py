@@ -4,7 +4,7 @@ Trigger: they are cut off by a firewall that resets connections, but reach the s
 Control: the firewall drops the packets.
 """
 
-# Expected failure: depends on timing
+# Cores: exclusive
 
 import time
 

@@ -2,12 +2,9 @@
 
 Trigger: the packets from one of three indexers to the store are dropped. Needs `nft` and a network namespace.
 Control: it loses its peers too.
-
-Cause: an indexer reports the loss after 2 s, and the leader rules out an outage of the store for 1.5 s after its next
-renewal. The takeover starts only then.
 """
 
-# Expected failure: always
+# Cores: exclusive
 
 import time
 

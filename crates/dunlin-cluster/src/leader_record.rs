@@ -41,14 +41,14 @@ impl fmt::Display for RecordVersion {
 /// An indexer or a searcher.
 pub(crate) type Worker = (Role, Address);
 
-/// One more indexer ranks above any number of searchers.
+/// A coordinator's score: the workers that it is connected to. One more indexer ranks above any number of searchers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct WorkerCounts {
+pub(crate) struct Connectivity {
     pub indexer_count: u32,
     pub searcher_count: u32,
 }
 
-impl WorkerCounts {
+impl Connectivity {
     pub fn count_roles(roles: impl Iterator<Item = Role>) -> Self {
         roles.fold(Self::default(), |counts, role| Self {
             indexer_count: counts.indexer_count + u32::from(role == Role::Indexer),
@@ -59,9 +59,9 @@ impl WorkerCounts {
 
 /// How much of the cluster a leader reaches. It is in the record, since a standby may reach only the store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct LeaderReach {
+pub(crate) struct LeaderConnectivity {
     /// Of the workers whose heartbeats arrive.
-    pub counts: WorkerCounts,
+    pub score: Connectivity,
     /// Up to `MAX_LOST_WORKER_COUNT` of those that have fallen silent without leaving, indexers first.
     pub lost_workers: Vec<Worker>,
 }
@@ -78,7 +78,7 @@ pub(crate) struct LeaderRecord {
     /// The last write of each earlier term, newest first.
     pub earlier_terms: Vec<RecordVersion>,
     /// `None` while members reconnect after the election.
-    pub reach: Option<LeaderReach>,
+    pub connectivity: Option<LeaderConnectivity>,
 }
 
 impl LeaderRecord {
@@ -89,11 +89,11 @@ impl LeaderRecord {
             .or_else(|error| Self::decode_version_1(bytes).map_err(|_| error.add_context(COORDINATOR_KEY)))
     }
 
-    /// Version 2 lacks `reach`.
+    /// Version 2 lacks `connectivity`.
     fn decode_version_2(bytes: &[u8]) -> Result<Self> {
         let (location, leader, counter, shard_count, is_resigned, earlier_terms) =
             RecordFormat { version: 2, ..LEADER_RECORD_FORMAT }.decode_record(bytes)?;
-        Ok(Self { location, leader, counter, shard_count, is_resigned, earlier_terms, reach: None })
+        Ok(Self { location, leader, counter, shard_count, is_resigned, earlier_terms, connectivity: None })
     }
 
     /// Version 1 also lacks `earlier_terms` and the node id of the address.
@@ -108,7 +108,7 @@ impl LeaderRecord {
             shard_count,
             is_resigned,
             earlier_terms: Vec::new(),
-            reach: None,
+            connectivity: None,
         })
     }
 

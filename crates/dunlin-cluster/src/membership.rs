@@ -4,6 +4,7 @@
 //! leader. A node never follows a lower term than it has followed before, nor a leader of another bucket or lineage.
 
 mod bucket_proof;
+mod isolation;
 mod link_probes;
 mod peer_updates;
 mod relay;
@@ -20,7 +21,7 @@ use dunlin_store::Store;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-pub(crate) use self::link_probes::WITNESS_COUNT;
+pub(crate) use self::link_probes::OBSERVER_COUNT;
 use self::peer_updates::RecordObservation;
 use self::relay::{RELAY_RETRY_DELAY, RELAY_TIMEOUT, RelayState};
 use crate::delay_meter::DelayMeter;
@@ -28,18 +29,16 @@ use crate::leader_record::{LeaderLocation, LeaderRecord};
 use crate::messages::*;
 use crate::update_log::UpdateLog;
 use crate::{
-    Address, Autoscaling, ClusterState, Lineage, LoadReport, Member, MemberStatus, ReplicaReport, Role,
-    RpcClient, RpcServer, Zone,
+    Address, Autoscaling, ClusterState, Lineage, LoadReport, Member, MemberStatus, QuarantineCause,
+    ReplicaReport, Role, RpcClient, RpcServer, Zone,
 };
 
 /// How long after its hold time a heartbeat may be answered, and leader contact is assumed.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(800);
-/// How long after its hold time a heartbeat's response is overdue.
-const OVERDUE_DELAY: Duration = Duration::from_millis(200);
 /// The timeout of a heartbeat. A snapshot for thousands of nodes at once may take seconds.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
-/// Only a leader ends an ejection, and the other nodes may fail while there is none.
-const EJECTION_LIFETIME: Duration = Duration::from_secs(10);
+/// Only a leader ends a quarantine, and the other nodes may fail while there is none.
+const QUARANTINE_LIFETIME: Duration = Duration::from_secs(10);
 /// Outlasts an election.
 const AUTOSCALING_TIMEOUT: Duration = Duration::from_secs(8);
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -81,13 +80,15 @@ struct Link {
     relay: RelayState,
 }
 
+type StoreContactSource = Arc<dyn Fn() -> Option<MonotonicTime> + Send + Sync>;
+
 struct LocalState {
     member: Member,
     load: LoadReport,
     unreachable_indexers: Vec<NodeId>,
     /// By index in `--store`.
     unreachable_stores: BTreeSet<usize>,
-    /// Those that answer neither this node nor its witness. They move no work, but every shard has objects in them.
+    /// Those that answer neither this node nor its observer. They move no work, but every shard has objects in them.
     unavailable_stores: BTreeSet<usize>,
     /// Whether some store gave no answer in the proof with which this node joined.
     has_unproved_store: bool,
@@ -103,6 +104,11 @@ struct LocalState {
     peer_response_time: Option<MonotonicTime>,
     /// The polls of peers, since this node last reached the leader or every owner, in which a peer had that contact.
     unreachable_owner_poll_count: u32,
+    /// Of the last response to a heartbeat.
+    is_assignment_current: bool,
+    /// The last probes reached neither the store nor most peers.
+    is_isolated: bool,
+    store_contact_source: Option<StoreContactSource>,
     record_observation: RecordObservation,
     has_heartbeat_failed: bool,
     leader: Option<LeaderLocation>,
@@ -142,6 +148,7 @@ impl Membership {
             environment.spawn_guarded_task(link.clone().measure_event_loop_lag()),
             environment.spawn_guarded_task(link.clone().forward_batches()),
             environment.spawn_guarded_task(link.clone().fetch_peer_updates()),
+            environment.spawn_guarded_task(link.clone().detect_isolation(store.clone())),
         ];
         if config.role != Role::Coordinator {
             membership.tasks.lock().push(environment.spawn_guarded_task(link.clone().probe_failed_links()));
@@ -196,6 +203,9 @@ impl Membership {
                 response_time: None,
                 peer_response_time: None,
                 unreachable_owner_poll_count: 0,
+                is_assignment_current: false,
+                is_isolated: false,
+                store_contact_source: None,
                 record_observation: RecordObservation::default(),
                 has_heartbeat_failed: false,
                 leader: None,
@@ -285,6 +295,13 @@ impl Membership {
         self.link.has_leader_contact()
     }
 
+    /// Whether [`Self::has_leader_contact`] holds by a heartbeat that was sent after `time`. The state then includes
+    /// everything that the leader had published by that time.
+    pub fn has_leader_contact_after(&self, time: MonotonicTime) -> bool {
+        self.has_leader_contact()
+            && self.link.local.lock().contact_time.is_none_or(|contact_time| contact_time > time)
+    }
+
     /// Since when [`Self::has_leader_contact`] has held without interruption. `None` if it does not hold.
     pub fn get_contact_start_time(&self) -> Option<MonotonicTime> {
         self.has_leader_contact().then(|| self.link.local.lock().contact_start_time)
@@ -302,27 +319,36 @@ impl Membership {
         self.link.local.lock().load.is_store_unreachable
     }
 
-    /// [`Member::is_slow`] of this node. It expires after `EJECTION_LIFETIME` without a leader.
+    /// [`Member::is_slow`] of this node. It expires after `QUARANTINE_LIFETIME` without a leader.
     pub fn is_slow(&self) -> bool {
         let is_slow =
-            self.link.state.read().get_member(self.link.node_id).is_some_and(|member| member.is_slow);
-        is_slow && self.is_verdict_current()
+            self.link.state.read().get_member(self.link.node_id).is_some_and(|member| member.is_slow());
+        is_slow && self.is_decision_current()
     }
 
-    /// Whether this node is [`Member::is_cut_off`], is a searcher without the store, or is not listed by the leader. An
-    /// indexer without the store can still route requests. It expires like [`Self::is_slow`]. It also holds
-    /// while a partition separates this node from a running leader and all its members or an owner, and
-    /// once a newer release has led.
-    pub fn is_cut_off(&self) -> bool {
-        let is_cut_off = self.link.state.read().get_member(self.link.node_id).is_none_or(|member| {
-            member.is_cut_off || (member.role == Role::Searcher && member.is_isolated_from_store)
+    /// Whether this node is quarantined for its links, is a searcher without the store, or is not listed by the leader.
+    /// An indexer without the store can still route requests. It expires like [`Self::is_slow`]. It also holds in the
+    /// failed zone, while a partition separates this node from a running leader and all its members or an owner, while
+    /// it reaches neither the store nor most peers, and once a newer release has led.
+    pub fn is_partitioned(&self) -> bool {
+        let is_decision_current = self.is_decision_current();
+        let (local, state) = (self.link.local.lock(), self.link.state.read());
+        let is_excluded = state.get_member(self.link.node_id).is_none_or(|member| {
+            matches!(
+                (member.quarantine, member.role),
+                (Some(QuarantineCause::Links), _) | (Some(QuarantineCause::Store), Role::Searcher)
+            )
         });
-        is_cut_off && self.is_verdict_current() || self.link.local.lock().is_partitioned()
+        let is_in_failed_zone = self.link.role != Role::Coordinator
+            && state.failed_zone.as_ref() == Some(&local.member.zone)
+            && (local.response_time.max(local.peer_response_time))
+                .is_some_and(|time| self.link.environment.get_monotonic_time() < time + QUARANTINE_LIFETIME);
+        is_excluded && is_decision_current || is_in_failed_zone || local.is_partitioned()
     }
 
-    fn is_verdict_current(&self) -> bool {
+    fn is_decision_current(&self) -> bool {
         let deadline = self.link.local.lock().assignment_deadline;
-        deadline.is_some_and(|time| self.link.environment.get_monotonic_time() < time + EJECTION_LIFETIME)
+        deadline.is_some_and(|time| self.link.environment.get_monotonic_time() < time + QUARANTINE_LIFETIME)
     }
 
     pub fn set_status(&self, status: MemberStatus) {
@@ -342,6 +368,15 @@ impl Membership {
         if has_released {
             self.link.heartbeat_outdated.notify_waiters();
         }
+    }
+
+    /// Each heartbeat calls `source` for the start of this indexer's last answered probe of the store. It returns `None`
+    /// while unanswered probes may have another cause than this node's link to the store.
+    pub fn set_store_contact_source(
+        &self,
+        source: impl Fn() -> Option<MonotonicTime> + Send + Sync + 'static,
+    ) {
+        let _previous_source = self.link.local.lock().store_contact_source.replace(Arc::new(source));
     }
 
     pub async fn report_replicas(&self, report: ReplicaReport) {
@@ -413,14 +448,14 @@ impl Membership {
     }
 
     /// Whether the last heartbeat failed, or the pending one should have been answered.
-    pub fn is_heartbeat_overdue(&self) -> bool {
+    pub(crate) fn is_heartbeat_overdue(&self) -> bool {
         let has_heartbeat_failed = self.link.local.lock().has_heartbeat_failed;
         has_heartbeat_failed || self.compute_time_until_overdue().is_some_and(|duration| duration.is_zero())
     }
 
     /// `None` before the first response to a heartbeat.
     fn compute_time_until_overdue(&self) -> Option<Duration> {
-        let deadline = self.link.local.lock().response_time? + self.link.role.get_hold_time() + OVERDUE_DELAY;
+        let deadline = self.link.local.lock().response_time? + self.link.role.get_overdue_gap();
         Some(deadline - self.link.environment.get_monotonic_time())
     }
 
@@ -632,6 +667,8 @@ impl Link {
     ) -> Result<bool> {
         let snapshot = includes_snapshot.then(|| self.create_snapshot());
         let send_time = self.environment.get_monotonic_time();
+        let store_contact_source = self.local.lock().store_contact_source.clone();
+        let store_silence = store_contact_source.and_then(|source| Some(send_time - source()?));
         let request = {
             let LocalState {
                 member,
@@ -651,6 +688,7 @@ impl Link {
                     ..load.clone()
                 },
                 unreachable_indexers: unreachable_indexers.clone(),
+                store_silence,
                 known_stamp: log.get_stamp(),
                 accepts_relay: self.role == Role::Searcher
                     && log.get_stamp().term == 0
@@ -682,6 +720,8 @@ impl Link {
             (local.response_time, local.has_heartbeat_failed) =
                 (Some(self.environment.get_monotonic_time()), false);
             local.record_observation = RecordObservation::default();
+            local.is_assignment_current = is_assignment_current;
+            local.is_isolated &= !is_assignment_current;
             local.contact_time = is_record_fresh.then_some(send_time);
             local.active_shard_count = active_shard_count.unwrap_or(local.active_shard_count);
         }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::assignment::AssignmentDelta;
 use crate::delay_meter::NodeDelays;
 use crate::leader_record::{LeaderRecord, RecordVersion};
-use crate::{Address, Autoscaling, ClusterState, LoadReport, Member, ReplicaReport, Role};
+use crate::{Address, Autoscaling, ClusterState, LoadReport, Member, ReplicaReport, Role, Zone};
 
 /// For how long a heartbeat shows that its sender follows this leader. Only readiness depends on it.
 pub(crate) const ASSIGNMENT_LIFETIME: Duration = Duration::from_secs(2);
@@ -23,6 +23,11 @@ impl Role {
     /// The longest time for which the leader holds a heartbeat.
     pub(crate) fn get_hold_time(self) -> Duration {
         Duration::from_millis(if self == Self::Searcher { 500 } else { 200 })
+    }
+
+    /// A longer time between two heartbeats, or two responses, shows a delay. One retransmission by TCP exceeds it.
+    pub(crate) fn get_overdue_gap(self) -> Duration {
+        self.get_hold_time() + Duration::from_millis(150)
     }
 
     /// A member whose last heartbeat is older is removed.
@@ -46,6 +51,7 @@ pub(crate) struct StateUpdate {
     pub leader: Option<NodeId>,
     pub upserted_members: Vec<Arc<Member>>,
     pub removed_members: Vec<NodeId>,
+    pub failed_zone: Option<Zone>,
     pub load_percents: Vec<(NodeId, u8)>,
     pub shard_count: u16,
     pub shard_owners: Vec<(ShardId, Option<NodeId>)>,
@@ -65,6 +71,7 @@ impl StateUpdate {
         let mut update =
             Self { stamp, leader: new.leader, shard_count: new.shard_owners.len() as u16, ..Self::default() };
         update.assignment = AssignmentDelta::compute_delta(&old.assignment, &new.assignment);
+        update.failed_zone = new.failed_zone.clone();
         update.desired_counts = new.desired_counts;
         update.first_added_shard = new.first_added_shard;
         update.is_search_tier_complete = new.is_search_tier_complete;
@@ -115,6 +122,7 @@ impl StateUpdate {
         }
         (state.leader, state.desired_counts) = (self.leader, self.desired_counts);
         state.is_search_tier_complete = self.is_search_tier_complete;
+        state.failed_zone = self.failed_zone;
         state.shard_epochs.extend(self.shard_epochs);
         state.first_added_shard = self.first_added_shard;
         self.assignment.apply_to_table(&mut state.assignment);
@@ -141,6 +149,9 @@ pub(crate) struct HeartbeatRequest {
     pub load: LoadReport,
     /// The indexers whose last probe by the sender could not connect.
     pub unreachable_indexers: Vec<NodeId>,
+    /// The time since the start of an indexer's last answered probe of the store. `None` if that says nothing about its
+    /// link to the store.
+    pub store_silence: Option<Duration>,
     pub known_stamp: StateStamp,
     /// Sent after [`HeartbeatResponse::SendSnapshot`].
     pub snapshot: Option<StateUpdate>,
@@ -208,8 +219,9 @@ pub(crate) struct RelayedReportRequest(pub NodeId, pub ReplicaReport);
 declare_rpc!(21, RelayedReportRequest => ());
 
 /// From a relay to the leader: the last heartbeat and report of each searcher since the previous batch.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct RelayBatchRequest {
+    pub relay: NodeId,
     pub heartbeats: Vec<HeartbeatRequest>,
     pub reports: Vec<(NodeId, ReplicaReport)>,
 }
@@ -239,12 +251,18 @@ declare_rpc!(24, FindObjectRequest => bool);
 
 /// Allows for the round trips of a TLS connection between zones.
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
+/// It is below the 200 ms after which TCP retransmits.
+pub(crate) const LOSSLESS_PROBE_TIMEOUT: Duration = Duration::from_millis(180);
 
-/// From a coordinator: whether the receiver can open a connection to this address within `PROBE_TIMEOUT`.
+/// From a coordinator: for each address, whether the receiver can open a connection to it within `PROBE_TIMEOUT`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ProbeAddressRequest(pub Address);
+pub(crate) struct ProbeRequest {
+    pub addresses: Vec<Address>,
+    /// Asks for two connections within `LOSSLESS_PROBE_TIMEOUT` instead.
+    pub detects_loss: bool,
+}
 
-declare_rpc!(25, ProbeAddressRequest => bool);
+declare_rpc!(25, ProbeRequest => Vec<bool>);
 
 /// From a node that the leader does not answer, to any member. The response has the encoded [`StateUpdate`]s that
 /// follow `known_stamp`, or none unless the receiver's state is of `term`. It fails with `Unavailable` if the leader does

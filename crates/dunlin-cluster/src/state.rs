@@ -28,6 +28,29 @@ pub enum MemberStatus {
     Draining,
 }
 
+/// Why a member gets no work, in ascending order of severity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum QuarantineCause {
+    /// It was `Slow`, has been normal for 20 s, and waits for the end of its backoff.
+    Recovering,
+    /// It is much slower than its tier. It should get no client requests.
+    Slow,
+    /// Its uploads fail while another indexer's succeed.
+    Uploads,
+    /// It cannot reach the store while most of its tier can. A searcher should then get no client requests.
+    Store,
+    /// It is the faulty end of failed links. It should get no client requests.
+    Links,
+    /// It is in [`ClusterState::failed_zone`].
+    Zone,
+}
+
+impl QuarantineCause {
+    pub fn is_ejection(self) -> bool {
+        self <= Self::Slow
+    }
+}
+
 /// A failure domain, named by `--zone`. The nodes without that flag share the default one, whose name is empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Zone(Arc<str>);
@@ -58,22 +81,16 @@ pub struct Member {
     pub join_time: Timestamp,
     /// CPU utilization, a few seconds old and accurate to about 15 points.
     pub load_percent: u8,
-    /// Set for an indexer or searcher that cannot use the store while most of its tier can.
-    pub is_isolated_from_store: bool,
+    /// Set for an indexer or searcher that should get no work.
+    pub quarantine: Option<QuarantineCause>,
+    /// The number of its recent quarantines. Each doubles the time until it returns.
+    pub failure_count: u8,
     /// [`LoadReport::has_failing_uploads`]. The other indexers then test their own.
     pub has_failing_uploads: bool,
     /// [`LoadReport::are_deletes_rejected`]. It only makes the health yellow.
     pub are_deletes_rejected: bool,
     /// Set for an indexer to which some member cannot connect. A few others then probe it too.
     pub is_reported_unreachable: bool,
-    /// Set for an indexer or searcher that is blamed for failed links. It should get no work and no client requests.
-    pub is_cut_off: bool,
-    /// Set for an indexer or searcher that is much slower than its tier. It still answers, but should get no work.
-    pub is_ejected: bool,
-    /// Set for an ejected member that was an outlier within the last 20 s. It should get no client requests.
-    pub is_slow: bool,
-    /// The number of its recent ejections. Each doubles the time until it returns.
-    pub ejection_count: u8,
     /// Set for a searcher that passes the heartbeats of other searchers to the leader, and its updates to them.
     pub is_relay: bool,
 }
@@ -92,14 +109,11 @@ impl Member {
             join_number: 0,
             join_time: 0,
             load_percent: 0,
-            is_isolated_from_store: false,
+            quarantine: None,
+            failure_count: 0,
             has_failing_uploads: false,
             are_deletes_rejected: false,
             is_reported_unreachable: false,
-            is_cut_off: false,
-            is_ejected: false,
-            is_slow: false,
-            ejection_count: 0,
             is_relay: false,
         }
     }
@@ -107,12 +121,21 @@ impl Member {
     /// Whether it reaches the store and its peers. Only then can an indexer be expected to release a shard that is no
     /// longer assigned to it.
     pub fn is_live(&self) -> bool {
-        !self.is_isolated_from_store && !self.is_cut_off
+        self.quarantine.is_none_or(QuarantineCause::is_ejection)
+    }
+
+    /// Whether it is or recently was much slower than its tier. It still answers.
+    pub fn is_ejected(&self) -> bool {
+        self.quarantine.is_some_and(QuarantineCause::is_ejection)
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.quarantine == Some(QuarantineCause::Slow)
     }
 
     /// Whether it should be given shards, replicas or the duties of a relay.
     pub fn can_take_work(&self) -> bool {
-        self.is_ready() && self.is_live() && !self.is_ejected
+        self.is_ready() && self.quarantine.is_none()
     }
 
     pub fn is_ready(&self) -> bool {
@@ -130,6 +153,8 @@ pub struct ClusterState {
     pub leader: Option<NodeId>,
     /// A node that is silent or has left is absent.
     pub members: BTreeMap<NodeId, Arc<Member>>,
+    /// The zone whose links to the others fail or lose packets. Its nodes, members or not, should get no client requests.
+    pub failed_zone: Option<Zone>,
     /// By shard number. The assigned owner may not be serving the shard yet.
     pub shard_owners: Vec<Option<NodeId>>,
     /// The highest epoch that each shard has been served in. A head with a lower one was restored from an older version.
@@ -159,6 +184,17 @@ impl ClusterState {
         self.members.values().filter(move |member| member.role == role)
     }
 
+    /// Up to `max_count` of `members`, among which each zone has its share. Every node selects the same ones.
+    pub(crate) fn sample_zones<'a>(
+        members: impl Iterator<Item = &'a Arc<Member>>,
+        max_count: usize,
+    ) -> Vec<&'a Arc<Member>> {
+        let mut members: Vec<_> = members.collect();
+        members.sort_unstable_by_key(|member| (&member.zone, member.id));
+        let count = max_count.min(members.len());
+        (0..count).map(|index| members[(2 * index + 1) * members.len() / (2 * count)]).collect()
+    }
+
     /// False for a node that is no member. See [`Member::is_live`].
     pub fn is_live(&self, id: NodeId) -> bool {
         self.get_member(id).is_some_and(|member| member.is_live())
@@ -168,7 +204,7 @@ impl ClusterState {
     /// assigned shards loses nothing to a fence, and its final commits may take longer than a failover.
     pub fn is_release_expected(&self, owner: NodeId) -> bool {
         self.get_member(owner).is_some_and(|member| {
-            member.is_live() && (!member.is_slow || self.shard_owners.contains(&Some(owner)))
+            member.is_live() && (!member.is_slow() || self.shard_owners.contains(&Some(owner)))
         })
     }
 

@@ -346,6 +346,16 @@ impl Supervisor {
             now - self.log.get_last_confirmation_time().max(self.start_time) > STORE_OUTAGE_THRESHOLD;
         let are_uploads_accepted = self.upload_monitor.are_uploads_accepted();
         let has_failing_uploads = self.has_failing_uploads() || are_uploads_accepted == Some(false);
+        // With several stores, the failure of one silences the probes of only some indexers.
+        if node.store.list_store_backends().len() == 1 {
+            let (log, environment, start_time) =
+                (self.log.clone(), node.environment.clone(), self.start_time);
+            node.membership.set_store_contact_source(move || {
+                let is_probing = !log.is_fenced()
+                    && !log.has_late_probes(environment.get_monotonic_time() - STORE_OUTAGE_THRESHOLD);
+                is_probing.then(|| log.get_last_confirmation_time().max(start_time))
+            });
+        }
         node.membership.report_load(LoadReport {
             shards,
             shard_epochs,

@@ -275,14 +275,15 @@ impl Takeover {
             return true;
         }
         if head.writer == membership.get_node_id() {
-            return membership.has_leader_contact() && !membership.is_heartbeat_overdue()
+            // A response from before the seal may lack the assignment that caused it.
+            return membership.has_leader_contact_after(self.start_time)
                 || now - self.start_time >= RECLAIM_DELAY;
         }
         let release_wait =
             self.release_wait.filter(|&(epoch, _)| epoch == head.epoch).unwrap_or((head.epoch, now));
         // Without a leader the assignment may be outdated, as after a pause.
         self.release_wait = membership.has_leader_contact().then_some(release_wait);
-        let is_slow = membership.get_state().get_member(head.writer).is_some_and(|owner| owner.is_slow);
+        let is_slow = membership.get_state().get_member(head.writer).is_some_and(|owner| owner.is_slow());
         let timeout = if is_slow { SLOW_OWNER_RELEASE_TIMEOUT } else { self.node.config.release_timeout };
         self.release_wait.is_some_and(|(_, start_time)| {
             !membership.get_state().is_release_expected(head.writer) || now - start_time >= timeout
@@ -292,7 +293,10 @@ impl Takeover {
     /// An owner that was sealed during a short pause is live again, but can never release the shard. A marker in
     /// either stripe ends its stream. A failed read counts as no marker, since the caller polls.
     async fn is_owner_sealed(&self, head: &Head) -> bool {
-        let Some(reference) = head.streams.last().filter(|_| self.node.membership.has_leader_contact())
+        let membership = &self.node.membership;
+        let is_other_owner = head.writer != membership.get_node_id();
+        let Some(reference) =
+            head.streams.last().filter(|_| is_other_owner && membership.has_leader_contact())
         else {
             return false;
         };

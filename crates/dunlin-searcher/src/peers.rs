@@ -345,13 +345,19 @@ impl Peers {
         self.update_peer(node, |peer| peer.last_response_time <= time)
     }
 
-    /// Returns once `member` has been silent for one of the check delays and has then missed a probe.
+    /// Returns once `member` has been silent for one of the check delays and has then missed a probe, or has
+    /// been quarantined since it was chosen. It may then answer probes while its requests wait for its peers.
     pub(crate) async fn wait_until_unresponsive(self: &Arc<Self>, member: &Arc<Member>) {
         for delay in
             successors(Some(self.get_first_check_delay()), |delay| Some((*delay * 2).min(PROBE_TIMEOUT)))
         {
             let start_time = self.environment.get_monotonic_time();
             self.environment.sleep(delay).await;
+            if member.is_live()
+                && self.membership.get_state().get_member(member.id).is_some_and(|listed| !listed.is_live())
+            {
+                return;
+            }
             let is_silent = || self.is_silent_since(member.id, start_time);
             if is_silent()
                 && (delay >= PROBE_TIMEOUT || self.reserve_probe(member.id))

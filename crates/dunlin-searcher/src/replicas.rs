@@ -121,7 +121,7 @@ impl LocalReplicas {
     async fn list_missing_reads(&self, unit: UnitKey) -> Vec<ChunkRead> {
         let (peers, cache) = (&self.node.peers, &self.node.reads.loader.cache);
         let sibling = (peers.topology.get_topology().list_replicas(unit, ReplicaState::is_serving))
-            .min_by_key(|member| (member.is_ejected, mix_hashes(member.id.0, self.node.local_member.id.0)))
+            .min_by_key(|member| (member.is_ejected(), mix_hashes(member.id.0, self.node.local_member.id.0)))
             .cloned();
         let Some(sibling) = sibling else { return Vec::new() };
         let request =

@@ -68,7 +68,7 @@ impl Topology {
     /// The searchers that get the requests of `unit`. It is empty only if there is no searcher.
     pub(crate) fn list_serving_replicas(&self, unit: UnitKey) -> Vec<&Arc<Member>> {
         let replicas = self.list_replicas(unit, ReplicaState::is_serving);
-        let mut replicas: Vec<_> = replicas.filter(|member| !member.is_ejected).collect();
+        let mut replicas: Vec<_> = replicas.filter(|member| !member.is_ejected()).collect();
         if replicas.is_empty() {
             let find_default = || self.searchers.iter().max_by_key(|member| mix_hashes(unit.0, member.id.0));
             replicas.extend(self.list_spare_replicas(unit).next().or_else(find_default));

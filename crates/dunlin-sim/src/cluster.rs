@@ -60,7 +60,7 @@ impl RunningNode {
             && !self
                 .membership
                 .as_ref()
-                .is_some_and(|membership| membership.is_slow() || membership.is_cut_off())
+                .is_some_and(|membership| membership.is_slow() || membership.is_partitioned())
     }
 }
 

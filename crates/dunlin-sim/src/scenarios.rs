@@ -61,6 +61,8 @@ pub enum Scenario {
     UploadsFail,
     /// The same for only its data objects, or only its heads. It must lose its shards.
     CommitUploadsFail,
+    /// `CommitUploadsFail` with lost uploads of heads, while points in time are opened.
+    HeadUploadsLost,
     /// The store rejects the data objects, or the heads, of every indexer for 1 minute. No shard may move.
     AllCommitUploadsFail,
     /// The link between one indexer and one other indexer or searcher fails for 2 minutes.
@@ -163,6 +165,7 @@ impl Scenario {
             Self::AllCommitUploadsFail => return run_rejected_commits(run).await,
             Self::UploadsFail
             | Self::CommitUploadsFail
+            | Self::HeadUploadsLost
             | Self::LinkFails
             | Self::OwnerUnreachable
             | Self::SearcherLosesStore
@@ -235,6 +238,19 @@ async fn run_lasting_fault(run: &Run, scenario: Scenario) {
             indexer.faults.lock().upload_fault =
                 Some(executor.choose_value([UploadFault::Rejected, UploadFault::Lost]));
         }
+        Scenario::HeadUploadsLost => {
+            machines.clear();
+            let faults = &mut *indexer.faults.lock();
+            (faults.upload_fault, faults.upload_fault_prefix) = (Some(UploadFault::Lost), COMMIT_PREFIXES[1]);
+            for second in 0..10 {
+                let (workload, delay) =
+                    (run.workload.clone(), executor.sleep(DETECTION_DURATION + Duration::from_secs(second)));
+                executor.spawn_task(async move {
+                    delay.await;
+                    workload.use_point_in_time(0, 0).await;
+                });
+            }
+        }
         Scenario::LeaderLinkFails => {
             machines.push(indexer.machine);
             (faulty_machines, machines) =
@@ -254,10 +270,10 @@ async fn run_lasting_fault(run: &Run, scenario: Scenario) {
         Scenario::LinkFails => machines = Vec::from_iter(executor.choose_item(&machines)),
         _ => {}
     }
+    let do_commits_fail = matches!(scenario, Scenario::CommitUploadsFail | Scenario::HeadUploadsLost);
     run.end_calm_span();
     let start_time = executor.get_time();
-    let detection_duration =
-        if scenario == Scenario::CommitUploadsFail { COMMIT_DETECTION_DURATION } else { DETECTION_DURATION };
+    let detection_duration = if do_commits_fail { COMMIT_DETECTION_DURATION } else { DETECTION_DURATION };
     let check_service = async {
         executor.sleep(detection_duration).await;
         let mut unready_nodes = cluster.list_nodes(None);
@@ -273,9 +289,7 @@ async fn run_lasting_fault(run: &Run, scenario: Scenario) {
         }
         run.start_calm_span();
         let assignment = (cluster.list_owner_machines(), find_leader_machine());
-        if scenario == Scenario::CommitUploadsFail
-            && assignment.0.iter().any(|owner| owner.1 == indexer.machine)
-        {
+        if do_commits_fail && assignment.0.iter().any(|owner| owner.1 == indexer.machine) {
             run.add_violation(format_violation!(Progress, "p{} cannot commit, but has shards", indexer.id));
         }
         for _ in detection_duration.as_secs()..LASTING_FAULT_DURATION.as_secs() {
@@ -296,7 +310,7 @@ async fn run_lasting_fault(run: &Run, scenario: Scenario) {
     indexer.faults.lock().upload_fault = None;
     searcher.faults.lock().store_request_block_count = 0;
     executor.sleep_seconds(45.0).await;
-    if scenario == Scenario::CommitUploadsFail {
+    if do_commits_fail {
         check_requests_without_commit(run, start_time);
     }
     let owners = cluster.list_owner_machines();

@@ -3,12 +3,12 @@
 use dunlin_sim::{Scenario, run_seed};
 
 /// Expected failure: see `journal/bugs/point-in-time-fails-over-30-seconds-without-commits.md`. It stops at the first
-/// seed that fails. The range is wide because any change of the schedule selects other seeds.
+/// seed that fails.
 #[test]
 #[should_panic(expected = "OpenPointInTime failed")]
 fn points_in_time_open_30_seconds_after_commit_uploads_begin_to_fail() {
-    for seed in 9..200 {
-        let report = run_seed(seed, Some(Scenario::CommitUploadsFail));
+    for seed in 0..40 {
+        let report = run_seed(seed, Some(Scenario::HeadUploadsLost));
         let delay = report.durations["last failed OpenPointInTime"];
         assert!(
             delay.as_secs() < 30,

@@ -43,9 +43,11 @@ fn keeps_promises_under_random_faults_of_further_seeds() {
 
 #[test]
 fn keeps_promises_and_serves_in_every_scenario() {
-    for scenario in Scenario::value_variants() {
-        run_checked_seed(0, Some(*scenario));
-    }
+    std::thread::scope(|scope| {
+        for scenarios in Scenario::value_variants().chunks(4) {
+            scope.spawn(|| scenarios.iter().for_each(|scenario| drop(run_checked_seed(0, Some(*scenario)))));
+        }
+    });
 }
 
 /// Before their fixes, seeds 28 to 30 ejected an indexer for its refusals, and seed 76 isolated a throttled one.

@@ -20,7 +20,7 @@ pub(crate) async fn serve_readiness(request: &Request<'_>) -> Result<Reply> {
             "the node is ejected, since it is much slower than the others"
         ));
     }
-    if request.api.membership.is_cut_off() {
+    if request.api.membership.is_partitioned() {
         return Err(format_error!(
             Unavailable,
             "the node's links to other nodes or the store fail, or another process has taken its address"

@@ -89,7 +89,7 @@ impl Api {
         let closes_connection = connection.has_unread_body.load(Ordering::Relaxed)
             || !self.is_ready.load(Ordering::Relaxed)
             || self.membership.is_slow()
-            || self.membership.is_cut_off()
+            || self.membership.is_partitioned()
             || connection.permit.is_in_reserve()
             || connection.permit.is_evicted()
             || Instant::now() >= connection.expiry_time;

@@ -72,6 +72,14 @@ impl TierScaler {
         &self.scaling
     }
 
+    /// Keeps the signal at least at its value for the scale-in delay after `now`. During an outage requests fail
+    /// cheaply, so the load says nothing about the demand.
+    pub fn hold_count(&mut self, now: MonotonicTime) {
+        if self.get_settled_count().is_some() {
+            self.peaks = [(now, self.scaling.desired_count)].into();
+        }
+    }
+
     pub fn add_sample(&mut self, nodes: impl Iterator<Item = NodeSample>, now: MonotonicTime) {
         let nodes: Vec<_> = nodes.collect();
         let current_count = nodes.iter().filter(|node| node.status != MemberStatus::Draining).count() as u32;

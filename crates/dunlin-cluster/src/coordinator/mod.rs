@@ -3,19 +3,19 @@
 //! Invariant: the coordinator provides liveness only. Two leaders at once, or none, break no promise.
 
 mod autoscaling;
-mod ejection;
+mod connectivity;
 mod election;
+mod health;
 mod history;
 mod leader;
-mod links;
+mod leader_tasks;
 mod moves;
 mod placement;
-mod reach;
 mod relays;
 mod replicas;
 mod shard_count;
-mod silence;
 mod standby;
+mod survey;
 
 use std::sync::Arc;
 use std::time::Duration;

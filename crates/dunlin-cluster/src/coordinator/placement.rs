@@ -10,7 +10,7 @@ use dunlin_core::limits::MAX_SHARD_COUNT;
 use dunlin_core::{MonotonicTime, NodeId, ShardId};
 
 use super::CoordinatorConfig;
-use super::ejection::Symptom;
+use super::health::EjectionCause;
 use crate::{Member, ShardLoad};
 
 /// The share of a new one-second sample in a smoothed rate.
@@ -54,8 +54,9 @@ pub(super) struct IndexerLoad<'a> {
     pub cpu_utilization: f32,
     pub queue_pressure: f32,
     /// Set while it is ejected and still an outlier.
-    pub symptom: Option<Symptom>,
+    pub ejection_cause: Option<EjectionCause>,
     pub is_recent_outlier: bool,
+    pub was_ejected: bool,
     /// The shards that it serves.
     pub shards: &'a [ShardLoad],
 }
@@ -70,7 +71,7 @@ impl IndexerLoad<'_> {
     }
 
     pub fn is_stalling(&self) -> bool {
-        self.symptom == Some(Symptom::Stall)
+        self.ejection_cause == Some(EjectionCause::Stall)
     }
 
     pub fn serves_shard(&self, shard_index: usize) -> bool {
@@ -333,9 +334,8 @@ impl ShardPlacer {
             owners[index] = Some(target);
             self.displacement_times.remove(&index);
             (self.change_time, self.rebalance_time, self.busy_sample_count) = (now, Some(now), 0);
-            // An indexer that was ejected may relapse, so it gets one shard per step.
-            if indexers.iter().any(|indexer| indexer.member.id == target && indexer.member.ejection_count > 0)
-            {
+            // An indexer that was ejected may become slow again, so it gets one shard per step.
+            if indexers.iter().any(|indexer| indexer.member.id == target && indexer.was_ejected) {
                 return;
             }
         }

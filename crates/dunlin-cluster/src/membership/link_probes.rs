@@ -11,15 +11,15 @@ use dunlin_core::NodeId;
 use futures::future::join_all;
 
 use super::{Link, Membership};
-use crate::messages::{PROBE_TIMEOUT, ProbeAddressRequest};
-use crate::{ClusterState, Member, Role, RpcClient, RpcServer};
+use crate::messages::{LOSSLESS_PROBE_TIMEOUT, PROBE_TIMEOUT, ProbeRequest};
+use crate::{Address, ClusterState, Member, Role, RpcClient, RpcServer};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the probes of one round, and so the size of a heartbeat.
 const MAX_TARGET_COUNT: usize = 32;
 /// This many members of each role also probe an indexer that another node has reported. Their results show which end
 /// of the link is faulty.
-pub(crate) const WITNESS_COUNT: usize = 8;
+pub(crate) const OBSERVER_COUNT: usize = 8;
 
 impl Membership {
     /// Whether this node's last probe of `indexer` failed.
@@ -40,17 +40,26 @@ impl Membership {
 
 impl Link {
     pub(super) fn register_probe_handler(self: Arc<Self>, server: &RpcServer) {
-        server.register_handler(move |ProbeAddressRequest(address)| {
+        server.register_handler(move |ProbeRequest { addresses, detects_loss }| {
             let link = self.clone();
             async move {
-                let probe = link.client.probe_address(&address);
-                Ok(link.environment.run_with_timeout(PROBE_TIMEOUT, probe).await == Some(true))
+                Ok(join_all(addresses.iter().map(|address| link.can_connect(address, detects_loss))).await)
             }
         });
     }
 
-    fn is_witness(&self, state: &ClusterState) -> bool {
-        state.list_members(self.role).take(WITNESS_COUNT).any(|member| member.id == self.node_id)
+    async fn can_connect(&self, address: &Address, detects_loss: bool) -> bool {
+        let (connection_count, timeout) =
+            if detects_loss { (2, LOSSLESS_PROBE_TIMEOUT) } else { (1, PROBE_TIMEOUT) };
+        let probes = join_all((0..connection_count).map(|_| self.client.probe_address(address)));
+        self.environment
+            .run_with_timeout(timeout, probes)
+            .await
+            .is_some_and(|results| !results.contains(&false))
+    }
+
+    fn is_observer(&self, state: &ClusterState) -> bool {
+        state.list_members(self.role).take(OBSERVER_COUNT).any(|member| member.id == self.node_id)
     }
 
     fn list_probe_targets(&self) -> Vec<Arc<Member>> {
@@ -60,7 +69,7 @@ impl Link {
             member.id != self.node_id
                 && (unreachable_indexers.contains(&member.id)
                     || failed_addresses.contains(&member.rpc_address)
-                    || member.is_reported_unreachable && self.is_witness(&state))
+                    || member.is_reported_unreachable && self.is_observer(&state))
         };
         state.list_members(Role::Indexer).filter(is_target).take(MAX_TARGET_COUNT).cloned().collect()
     }

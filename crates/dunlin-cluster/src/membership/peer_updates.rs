@@ -22,7 +22,7 @@ use crate::{Address, Role, RpcServer};
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A node is partitioned once neither the leader nor a peer that reaches it has answered for this long.
-const PARTITION_TIMEOUT: Duration = Duration::from_secs(8);
+const PARTITION_TIMEOUT: Duration = Duration::from_secs(6);
 /// The leader replaces a failed owner in fewer polls than this.
 const MAX_UNREACHABLE_OWNER_POLL_COUNT: u32 = 4;
 /// A leader is running if its record changed within this time before the last read.
@@ -46,14 +46,14 @@ impl RecordObservation {
             self.change_time = now;
         }
         let is_active = now - self.change_time < RENEWAL_TIMEOUT
-            && record.reach.as_ref().is_none_or(|reach| reach.counts.indexer_count > 0);
+            && record.connectivity.as_ref().is_none_or(|leader| leader.score.indexer_count > 0);
         self.activity_start_time = is_active.then(|| self.activity_start_time.unwrap_or(now));
         (self.read_time, self.has_newer_format) = (now, false);
     }
 }
 
 impl LocalState {
-    fn is_leader_silent(&self, now: MonotonicTime) -> bool {
+    pub(super) fn is_leader_silent(&self, now: MonotonicTime) -> bool {
         self.response_time.is_none_or(|time| now - time >= LEADER_TIMEOUT)
     }
 
@@ -62,6 +62,7 @@ impl LocalState {
             self.record_observation;
         let contact_time = self.peer_response_time.unwrap_or_default();
         has_newer_format
+            || self.is_isolated
             || self.unreachable_owner_poll_count >= MAX_UNREACHABLE_OWNER_POLL_COUNT
             || activity_start_time.is_some_and(|time| read_time - time.max(contact_time) >= PARTITION_TIMEOUT)
     }
@@ -71,7 +72,9 @@ impl Link {
     pub(super) fn register_update_handler(self: Arc<Self>, server: &RpcServer) {
         server.register_handler(move |ListUpdatesRequest { known_stamp, term }| {
             let mut local = self.local.lock();
-            let is_leader_silent = local.is_leader_silent(self.environment.get_monotonic_time());
+            // A peer that lost the leader together with the caller may have had a slightly later response.
+            let is_leader_silent =
+                local.is_leader_silent(self.environment.get_monotonic_time() + POLL_INTERVAL);
             let log = &mut local.log;
             std::future::ready(match log.get_stamp() {
                 _ if is_leader_silent => {

@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 
 use super::{Link, RESPONSE_TIMEOUT};
 use crate::messages::*;
-use crate::{Address, ClusterState, ReplicaReport, Role, RpcServer};
+use crate::{Address, ClusterState, ReplicaReport, Role, RpcServer, Zone};
 
 /// The timeout of a heartbeat to a relay. It includes the hold time.
 pub(super) const RELAY_TIMEOUT: Duration = Duration::from_millis(900);
@@ -34,11 +34,13 @@ const URGENT_FORWARD_INTERVAL: Duration = Duration::from_millis(50);
 const HEARTBEAT_LIFETIME: Duration = Duration::from_secs(1);
 
 impl ClusterState {
-    /// The relay of searcher `id`, by rendezvous hashing. `None` if there is no relay or `id` is one.
-    pub(crate) fn select_relay(&self, id: NodeId) -> Option<&Address> {
+    /// The relay of searcher `id`, by rendezvous hashing among those of its `zone`, or else among all. `None` if there is
+    /// no relay or `id` is one.
+    pub(crate) fn select_relay(&self, id: NodeId, zone: &Zone) -> Option<&Address> {
         let relays = self.members.values().filter(|member| member.is_relay);
-        let relay =
-            relays.max_by_key(|relay| (relay.id == id, FixedState::default().hash_one((id, relay.id))))?;
+        let relay = relays.max_by_key(|relay| {
+            (relay.id == id, relay.zone == *zone, FixedState::default().hash_one((id, relay.id)))
+        })?;
         (relay.id != id).then_some(&relay.rpc_address)
     }
 }
@@ -69,8 +71,9 @@ impl RelayState {
         }
     }
 
-    fn take_batch(&self, now: MonotonicTime) -> RelayBatchRequest {
-        let (mut senders, mut batch) = (self.senders.lock(), RelayBatchRequest::default());
+    fn take_batch(&self, relay: NodeId, now: MonotonicTime) -> RelayBatchRequest {
+        let (mut senders, mut batch) =
+            (self.senders.lock(), RelayBatchRequest { relay, heartbeats: Vec::new(), reports: Vec::new() });
         senders.retain(|_, sender| now - sender.heartbeat_time < HEARTBEAT_LIFETIME);
         // The median is this relay's own delay, which must not get its senders ejected.
         let mut round_trip_times: Vec<_> = senders.values().map(|sender| sender.round_trip_time).collect();
@@ -108,7 +111,7 @@ impl Link {
         let may_use_relay = self.role == Role::Searcher
             && self.environment.get_monotonic_time() >= local.relay_retry_time
             && local.leader.as_ref()?.term <= local.log.get_stamp().term;
-        may_use_relay.then(|| self.state.read().select_relay(self.node_id).cloned())?
+        may_use_relay.then(|| self.state.read().select_relay(self.node_id, &local.member.zone).cloned())?
     }
 
     async fn relay_heartbeat(self: Arc<Self>, request: HeartbeatRequest) -> Result<HeartbeatResponse> {
@@ -138,7 +141,7 @@ impl Link {
             expected_shards: Vec::new(),
             departing_shards: Vec::new(),
             is_record_fresh: local.contact_time.is_some(),
-            is_assignment_current: local.assignment_deadline > Some(now),
+            is_assignment_current: local.is_assignment_current && local.assignment_deadline > Some(now),
             active_shard_count: Some(local.active_shard_count),
             record_version: self.lineage.get_known_version(),
             hold_duration: self.environment.get_monotonic_time() - now,
@@ -158,7 +161,7 @@ impl Link {
             let delay = FORWARD_INTERVAL - URGENT_FORWARD_INTERVAL;
             self.environment.run_with_timeout(delay, self.relay.urgent_message_received.notified()).await;
             let now = self.environment.get_monotonic_time();
-            let batch = self.relay.take_batch(now);
+            let batch = self.relay.take_batch(self.node_id, now);
             if let Some(leader) = self.get_leader() {
                 let _ = self.client.call(&leader.address, &batch, RESPONSE_TIMEOUT).await;
             }

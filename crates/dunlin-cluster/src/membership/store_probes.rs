@@ -17,10 +17,10 @@ use crate::messages::FindObjectRequest;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_DELAY: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// It is below `PROBE_TIMEOUT`, so that a store that is slow for every node has no witness.
-const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
-/// A witness's read counts for this long, so that one lost answer moves no work back.
-const WITNESS_LIFETIME: Duration = Duration::from_secs(10);
+/// It is below `PROBE_TIMEOUT`, so that a store that is slow for every node has no observer.
+const OBSERVER_TIMEOUT: Duration = Duration::from_secs(1);
+/// An observer's read counts for this long, so that one lost answer moves no work back.
+const OBSERVER_LIFETIME: Duration = Duration::from_secs(10);
 /// An indexer reports a store after this long without an answer, since the leader then moves its shards within seconds.
 const MIN_INDEXER_SILENCE: Duration = Duration::from_secs(8);
 /// A searcher with warm caches sends no request, so it also probes at this interval.
@@ -31,10 +31,10 @@ const IDLE_PROBE_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(50);
 impl Link {
     pub(super) async fn probe_silent_store(self: Arc<Self>, store: Store, store_index: usize) {
         let mut probe_time = self.environment.get_monotonic_time();
-        let (mut witness_index, mut witness_deadline) = (self.node_id.0 as usize, probe_time);
+        let (mut observer_index, mut observer_deadline) = (self.node_id.0 as usize, probe_time);
         let min_silence = if self.role == Role::Indexer { MIN_INDEXER_SILENCE } else { PROBE_DELAY };
         // The leader's renewals show whether that store is up.
-        let needs_witness = self.role == Role::Indexer || store_index != store.get_record_store_index();
+        let needs_observer = self.role == Role::Indexer || store_index != store.get_record_store_index();
         loop {
             self.environment.sleep(POLL_INTERVAL).await;
             let member_count = self.state.read().members.len() as u32;
@@ -46,12 +46,12 @@ impl Link {
                 self.environment.run_with_timeout(PROBE_TIMEOUT, store.probe_store(store_index)).await;
                 is_silent = store.get_store_silence_duration(store_index) >= min_silence;
                 if is_silent
-                    && needs_witness
-                    && self.is_store_read_by_witness(store_index, &mut witness_index).await
+                    && needs_observer
+                    && self.is_store_read_by_observer(store_index, &mut observer_index).await
                 {
-                    witness_deadline = now + WITNESS_LIFETIME;
+                    observer_deadline = now + OBSERVER_LIFETIME;
                 }
-                is_unreachable = is_silent && (!needs_witness || now < witness_deadline);
+                is_unreachable = is_silent && (!needs_observer || now < observer_deadline);
             }
             let local = &mut *self.local.lock();
             local.unreachable_stores.remove(&store_index);
@@ -64,16 +64,17 @@ impl Link {
         }
     }
 
-    /// Asks the other live indexer that `witness_index` selects. After a failure, `witness_index` selects the next.
-    async fn is_store_read_by_witness(&self, store_index: usize, witness_index: &mut usize) -> bool {
+    /// Asks the other live indexer that `observer_index` selects. After a failure, `observer_index` selects the next.
+    async fn is_store_read_by_observer(&self, store_index: usize, observer_index: &mut usize) -> bool {
         let indexers: Vec<_> = (self.state.read().list_members(Role::Indexer))
             .filter(|member| member.id != self.node_id && member.is_ready() && member.is_live())
             .cloned()
             .collect();
-        let Some(index) = witness_index.checked_rem(indexers.len()) else { return false };
+        let Some(index) = observer_index.checked_rem(indexers.len()) else { return false };
         let request = FindObjectRequest { store_index, key: STORE_ID_KEY.to_owned() };
-        let is_read = self.client.call(&indexers[index].rpc_address, &request, WITNESS_TIMEOUT).await.is_ok();
-        *witness_index = index + usize::from(!is_read);
+        let is_read =
+            self.client.call(&indexers[index].rpc_address, &request, OBSERVER_TIMEOUT).await.is_ok();
+        *observer_index = index + usize::from(!is_read);
         is_read
     }
 }

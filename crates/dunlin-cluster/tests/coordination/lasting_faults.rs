@@ -23,7 +23,7 @@ async fn fail_link(cluster: &TestCluster, caller: &TestNode, indexer: &TestNode)
 }
 
 fn list_cut_off_indexes(nodes: &[TestNode]) -> Vec<usize> {
-    (0..nodes.len()).filter(|&index| nodes[index].membership.is_cut_off()).collect()
+    (0..nodes.len()).filter(|&index| nodes[index].membership.is_partitioned()).collect()
 }
 
 #[tokio::test(start_paused = true)]
@@ -125,7 +125,7 @@ async fn replaced_process_does_not_evict_its_replacement() {
     cluster.advance_time(10.0).await;
     Nodes::assert_layout_is_stable(&nodes.indexers, &nodes.searchers, cluster.advance_time(60.0)).await;
     assert!(nodes.searchers[0].membership.get_state().is_live(replacement.id));
-    assert!(nodes.indexers[0].membership.is_cut_off() && !replacement.membership.is_cut_off());
+    assert!(nodes.indexers[0].membership.is_partitioned() && !replacement.membership.is_partitioned());
 }
 
 #[tokio::test(start_paused = true)]
@@ -209,13 +209,13 @@ async fn node_that_loses_the_leader_and_an_owner_is_cut_off_only_while_the_leade
     let (searcher, leader) = (&nodes.searchers[0], &nodes.coordinators[0]);
     cluster.network.block_link(searcher.server.get_address(), leader.server.get_address());
     cluster.advance_time(20.0).await;
-    assert!(!searcher.membership.is_cut_off());
+    assert!(!searcher.membership.is_partitioned());
     fail_link(&cluster, searcher, &nodes.indexers[0]).await;
     cluster.advance_time(20.0).await;
-    assert!(searcher.membership.is_cut_off());
+    assert!(searcher.membership.is_partitioned());
     nodes.coordinators.clear();
     cluster.advance_time(20.0).await;
-    assert!(!searcher.membership.is_cut_off());
+    assert!(!searcher.membership.is_partitioned());
 }
 
 #[tokio::test(start_paused = true)]
@@ -231,7 +231,7 @@ async fn node_that_loses_the_leader_and_an_owner_is_cut_off_after_about_8_second
         fail_link(&cluster, searcher, &nodes.indexers[0]).await;
         cluster.advance_time(8.0).await;
         for _ in 0..30 {
-            assert!(searcher.membership.is_cut_off(), "phase_index={phase_index}");
+            assert!(searcher.membership.is_partitioned(), "phase_index={phase_index}");
             cluster.advance_time(1.0).await;
         }
     }

@@ -11,7 +11,7 @@ use dunlin_store::{PutCondition, StoreBackend};
 use crate::fixture::{TestCluster, TestNode};
 use crate::{Nodes, start_cluster};
 
-fn partition_nodes<'a>(
+pub fn partition_nodes<'a>(
     cluster: &TestCluster,
     first_side: &[&TestNode],
     second_side: impl IntoIterator<Item = &'a TestNode>,
@@ -78,7 +78,7 @@ async fn standby_on_the_larger_side_of_a_partition_takes_over() {
     partition_nodes(&cluster, &[&coordinators[0], &coordinators[1], &indexers[0]], larger_side);
     assert_eq!(record_elections(&cluster, &coordinators, 200).await, [2]);
     assert_eq!(searchers[0].count_shards(&indexers), [0, 12, 12]);
-    assert!(indexers[0].membership.is_cut_off() && !indexers[1].membership.is_cut_off());
+    assert!(indexers[0].membership.is_partitioned() && !indexers[1].membership.is_partitioned());
 }
 
 #[tokio::test(start_paused = true)]
@@ -115,7 +115,7 @@ async fn only_coordinator_keeps_silent_indexers_until_searchers_lose_them_too() 
     let (cluster, nodes) = start_ordered_cluster(1).await;
     partition_nodes(&cluster, &[&nodes.coordinators[0]], &nodes.indexers);
     Nodes::assert_layout_is_stable(&nodes.indexers, &nodes.searchers, cluster.advance_time(100.0)).await;
-    assert!(!nodes.indexers.iter().any(|node| node.membership.is_cut_off()));
+    assert!(!nodes.indexers.iter().any(|node| node.membership.is_partitioned()));
     cluster.network.isolate_address(nodes.indexers[0].server.get_address());
     cluster.advance_time(4.0).await;
     assert_eq!(nodes.searchers[0].count_shards(&nodes.indexers)[0], 0);
@@ -129,7 +129,7 @@ async fn workers_that_lose_only_the_leader_get_its_state_from_peers_and_stay_rea
     cluster.advance_time(5.0).await;
     for worker in workers {
         assert_eq!(worker.count_shards(&indexers), [0, 12, 12]);
-        assert!(!worker.membership.is_cut_off() && !worker.membership.has_leader_contact());
+        assert!(!worker.membership.is_partitioned() && !worker.membership.has_leader_contact());
     }
     cluster.network.restore_links();
     cluster.advance_time(30.0).await;
@@ -235,7 +235,7 @@ async fn workers_are_cut_off_once_a_newer_release_has_written_the_leader_record(
     cluster.backend.put_object(COORDINATOR_KEY, body, PutCondition::None).await.unwrap();
     for seconds in [5.0, 60.0] {
         cluster.advance_time(seconds).await;
-        assert!(nodes.indexers.iter().chain(&nodes.searchers).all(|node| node.membership.is_cut_off()));
+        assert!(nodes.indexers.iter().chain(&nodes.searchers).all(|node| node.membership.is_partitioned()));
     }
 }
 
@@ -244,7 +244,7 @@ async fn last_searchers_stay_members_until_the_indexers_lose_them_too() {
     let (cluster, nodes) = start_ordered_cluster(1).await;
     partition_nodes(&cluster, &[&nodes.coordinators[0]], &nodes.searchers);
     Nodes::assert_layout_is_stable(&nodes.indexers, &nodes.searchers, cluster.advance_time(60.0)).await;
-    assert!(!nodes.searchers.iter().any(|node| node.membership.is_cut_off()));
+    assert!(!nodes.searchers.iter().any(|node| node.membership.is_partitioned()));
     partition_nodes(&cluster, &Vec::from_iter(&nodes.indexers), &nodes.searchers);
     cluster.advance_time(4.0).await;
     assert_eq!(nodes.indexers[0].get_layout().1, []);
@@ -275,13 +275,13 @@ async fn searchers_that_lose_every_indexer_together_with_the_leader_are_cut_off(
     cluster.advance_time(20.0).await;
     for _ in 0..60 {
         cluster.advance_time(1.0).await;
-        let flags: Vec<_> = searchers.iter().map(|node| node.membership.is_cut_off()).collect();
+        let flags: Vec<_> = searchers.iter().map(|node| node.membership.is_partitioned()).collect();
         assert_eq!(flags, [true, true, false, false, false, false]);
         assert_eq!(searchers[0].get_layout().0, expected_owners);
     }
     cluster.network.restore_links();
     cluster.advance_time(20.0).await;
-    assert!(!searchers.iter().any(|node| node.membership.is_cut_off()));
+    assert!(!searchers.iter().any(|node| node.membership.is_partitioned()));
 }
 
 #[tokio::test(start_paused = true)]
@@ -321,12 +321,12 @@ async fn searchers_that_are_isolated_with_the_only_coordinator_are_cut_off_and_n
             );
             for seconds in [12.0, 100.0] {
                 cluster.advance_time(seconds).await;
-                assert!(isolated_searchers.iter().all(|node| node.membership.is_cut_off()));
-                assert!(!other_side().any(|node| node.membership.is_cut_off()));
+                assert!(isolated_searchers.iter().all(|node| node.membership.is_partitioned()));
+                assert!(!other_side().any(|node| node.membership.is_partitioned()));
             }
             cluster.network.restore_links();
             cluster.advance_time(15.0).await;
-            assert!(!searchers.iter().any(|node| node.membership.is_cut_off()));
+            assert!(!searchers.iter().any(|node| node.membership.is_partitioned()));
         };
         Nodes::assert_layout_is_stable(&indexers, &searchers, action).await;
     }
@@ -342,7 +342,7 @@ async fn searchers_that_exit_with_every_indexer_are_removed_once_an_indexer_runs
     cluster.advance_time(5.0).await;
     let searcher = &nodes.searchers[0];
     assert_eq!((searcher.count_shards(&indexers), searcher.get_layout().1), (vec![24], vec![searcher.id]));
-    assert!(!searcher.membership.is_cut_off());
+    assert!(!searcher.membership.is_partitioned());
 }
 
 #[tokio::test(start_paused = true)]

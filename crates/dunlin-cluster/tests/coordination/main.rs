@@ -5,6 +5,7 @@ mod fixture;
 mod lasting_faults;
 mod leadership;
 mod relays;
+mod zones;
 
 use std::time::Duration;
 
@@ -297,6 +298,20 @@ async fn mass_silence_of_searchers_is_tolerated_for_longer_and_they_return() {
         cluster.network.restore_links();
         cluster.advance_time(3.0).await;
         assert_eq!(list_searchers(), expected_searchers);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn autoscaling_signals_hold_during_a_store_outage_and_fall_after_it() {
+    let (cluster, nodes) = start_cluster().await;
+    cluster.advance_time(30.0).await;
+    for (is_outage, seconds, expected) in
+        [(true, 700.0, (6, 3)), (false, 100.0, (6, 3)), (false, 600.0, (2, 2))]
+    {
+        cluster.backend.set_outage(is_outage);
+        cluster.advance_time(seconds).await;
+        let scaling = nodes.searchers[0].membership.get_autoscaling().await.unwrap();
+        assert_eq!((scaling.searchers.desired_count, scaling.indexers.desired_count), expected);
     }
 }
 

@@ -66,13 +66,9 @@ async fn only_a_failed_relay_is_removed() {
         let state = nodes.indexers[0].membership.get_state();
         assert_eq!(state.list_members(Role::Searcher).count(), nodes.searchers.len());
         // A member that was removed and has returned has a new join time.
-        assert!(
-            state
-                .members
-                .iter()
-                .all(|(id, member)| member.join_time == first_state.members[id].join_time
-                    && !member.is_ejected)
-        );
+        assert!(state.members.iter().all(|(id, member)| member.join_time
+            == first_state.members[id].join_time
+            && !member.is_ejected()));
         assert!(nodes.searchers.iter().all(|node| node.get_layout() == nodes.indexers[0].get_layout()));
     }
 }

@@ -146,7 +146,8 @@ impl LoadRun {
 
     fn poll_readiness(&self) {
         for node in self.cluster.list_nodes(None) {
-            if node.clients.is_some() && node.membership.is_some_and(|membership| membership.is_cut_off()) {
+            if node.clients.is_some() && node.membership.is_some_and(|membership| membership.is_partitioned())
+            {
                 self.report.lock().cut_off_machines.insert(node.process.machine);
             }
         }

@@ -58,7 +58,7 @@ pub struct ShardMove {
 pub struct LoadReport {
     pub windows: Vec<Window>,
     pub shard_moves: Vec<ShardMove>,
-    /// The machines that clients avoided at some time because of `Membership::is_cut_off`.
+    /// The machines that clients avoided at some time because of `Membership::is_partitioned`.
     pub cut_off_machines: BTreeSet<usize>,
     /// How much each counter rose on the plateau, by role and name.
     pub plateau_counts: BTreeMap<String, f64>,

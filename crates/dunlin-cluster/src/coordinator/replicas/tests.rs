@@ -98,7 +98,7 @@ fn unavailable_searcher_serves_until_another_has_loaded_its_unit() {
         let mut tier = Tier::start(vec![0.01; 8]);
         tier.add_searchers(4);
         match is_ejected {
-            true => tier.get_member(0).is_ejected = true,
+            true => tier.get_member(0).quarantine = Some(crate::QuarantineCause::Slow),
             false => tier.get_member(0).status = MemberStatus::Draining,
         }
         tier.is_loading_stalled = true;
