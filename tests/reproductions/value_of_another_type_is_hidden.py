@@ -43,5 +43,12 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
             client.require_success("POST", f"/{index}/_delete_by_query?refresh=true", deletion)
         yield f"{index}: remaining ids", [0, 2, 3], client.list_ids(index, {"sort": "_doc"})
 
+    # As milliseconds, both numbers are in 1970.
+    for index, text in [("before", "seen:<2025-01-01"), ("negated", r"NOT se\*:>2025-01-01")]:
+        client.create_index(index, [{"seen": value} for value in ("2020-01-02", "1799000000", "20270105")])
+        deletion = {"query": {"query_string": {"query": text}}}
+        client.require_success("POST", f"/{index}/_delete_by_query?refresh=true", deletion)
+        yield f"ids after a deletion by {text}", [1, 2], client.list_ids(index, {"sort": "_doc"})
+
 
 run_checks(list_checks)

@@ -3,6 +3,7 @@
 //! Invariant: a deletion matches no row that the same search does not. Where a search would guess, and the guess could
 //! add matches, the deletion fails or takes only the rows that match in every reading.
 
+use std::collections::BTreeSet;
 use std::hash::Hash;
 
 use dunlin_core::{Result, format_error, matches_wildcard};
@@ -10,6 +11,7 @@ use dunlin_schema::{JsonTypes, PathKind, ValueKind, ValueOptions};
 
 use super::field::{FieldClass, FieldResolver, KEYWORD_SUFFIX, Source};
 use super::inferred::InferredType;
+use super::node::{FieldSelector, Leaf, Node, SelectedFields};
 use super::pattern::split_boost;
 use super::predicate::{
     compile_predicate, list_bounds, list_equal_values, resembles_date, resolve_template_bounds,
@@ -295,6 +297,29 @@ fn resolve_all_clauses(query: &mut Query, resolver: &mut FieldResolver) {
         Query::Clauses(_) => *query = resolve_clauses(std::mem::take(query), resolver),
         Query::MatchAll | Query::MatchNone | Query::Ids(_) | Query::Slice { .. } | Query::Field(_) => {}
     }
+}
+
+/// Matches the rows with a number in an inferred date field that `query` compares with a date. That number is read as
+/// milliseconds, but may be in seconds or a date such as `"20260105"`, so a deletion keeps these rows.
+pub(super) fn select_ambiguous_dates(query: &Query, resolver: &mut FieldResolver) -> Node {
+    let mut paths = BTreeSet::new();
+    visit_checked_clauses(query, false, &mut |fields, predicate| {
+        if list_bounds(predicate).any(|bound| Value::parse_number(&bound.text).is_none()) {
+            paths.extend(list_checked_fields(fields, resolver).into_iter().map(|field| field.name));
+        }
+    });
+    paths.retain(|path| {
+        resolver
+            .schema
+            .find_inferred_field(path)
+            .is_some_and(|field| field.inferred_type == InferredType::Date)
+    });
+    let create_node = |name: String| {
+        let (source, node) = (Source::Columns(name.clone()), Leaf::Exists(Conversion::Numbers).into());
+        let fields = SelectedFields::One { name, source, node };
+        Node::Fields { selectors: vec![FieldSelector { boost: 1.0, fields }], tie_breaker: 0.0 }
+    };
+    Node::create_union(paths.into_iter().map(create_node).collect())
 }
 
 impl SearchRequest {

@@ -206,7 +206,8 @@ impl SearchPlan {
         if request.is_deletion {
             (compiler.reads_own_types, compiler.leaf_count) = (true, 0);
             let filter = vec![root, compiler.compile_query(&request.query)?];
-            root = BoolNode { filter, ..BoolNode::default() }.simplify();
+            let must_not = vec![deletion::select_ambiguous_dates(&request.query, &mut compiler.resolver)];
+            root = BoolNode { filter, must_not, ..BoolNode::default() }.simplify();
         }
         let uses_bm25 = request.uses_scores() && request.query.uses_bm25();
         compiler.constant_score =
