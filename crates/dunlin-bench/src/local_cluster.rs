@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -87,11 +88,23 @@ pub struct NodeSpec {
     pub arguments: Vec<String>,
     /// A proxy through which the node reaches the blob service.
     pub store_address: Option<String>,
+    /// Passed as a variable, which a version without `--zone` ignores.
+    pub zone: Option<String>,
+    /// The process's group id. Setting it needs root.
+    pub group_id: Option<u32>,
 }
 
 impl NodeSpec {
     pub fn new(role: &'static str, address: &str, cores: &CoreList, arguments: Vec<String>) -> Self {
-        Self { role, address: address.to_owned(), cores: cores.clone(), arguments, store_address: None }
+        Self {
+            role,
+            address: address.to_owned(),
+            cores: cores.clone(),
+            arguments,
+            store_address: None,
+            zone: None,
+            group_id: None,
+        }
     }
 
     /// The same node with only the arguments that turn off its caches, so that its own merges cannot fill them.
@@ -182,6 +195,10 @@ impl LocalCluster {
         command.arg("--store").arg(format!("http://{store_address}/dunlin"));
         command.arg("--data-dir").arg(self.get_node_directory(node)).args(&node.arguments);
         command.envs(self.node_secret.iter().map(|secret| ("DUNLIN_CLUSTER_SECRET", secret)));
+        command.envs(node.zone.iter().map(|zone| ("DUNLIN_ZONE", zone)));
+        if let Some(group_id) = node.group_id {
+            command.gid(group_id);
+        }
         if node.role != "coordinator" {
             command.args(&self.node_arguments);
         }

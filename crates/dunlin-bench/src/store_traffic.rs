@@ -38,10 +38,17 @@ impl Traffic {
         self.compute_rates(pointers).iter().sum()
     }
 
+    /// Every prefix that has had a request.
+    pub fn list_prefixes(&self) -> impl Iterator<Item = &String> {
+        self.last
+            .iter()
+            .filter_map(|statistics| statistics["prefixes"].as_object())
+            .flat_map(|prefixes| prefixes.keys())
+    }
+
     pub fn find_busiest_prefix(&self, kind: &str) -> Option<&String> {
-        let names = self.last.iter().filter_map(|statistics| statistics["prefixes"].as_object());
-        let names = names.flat_map(|prefixes| prefixes.keys()).filter(|name| name.starts_with(kind));
-        names
+        self.list_prefixes()
+            .filter(|name| name.starts_with(kind))
             .max_by_key(|name| (self.compute_total_rate(&[&format!("/prefixes/{name}/writes")]) * 1e3) as u64)
     }
 

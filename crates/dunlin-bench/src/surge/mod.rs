@@ -4,11 +4,13 @@
 //! acknowledged, and `oracle` checks answers against those two alone. The rest applies load and reports.
 
 mod aggregation_checks;
+mod autoscaler;
 pub(crate) mod balancer;
 pub(crate) mod conditions;
 mod costs;
 pub(crate) mod dataset;
 mod disturbance;
+mod disturbance_targets;
 pub(crate) mod fields;
 pub(crate) mod filters;
 pub(crate) mod generator;
@@ -31,6 +33,7 @@ mod reference_engine;
 mod report;
 pub(crate) mod results;
 mod run;
+mod schedule;
 pub(crate) mod searches;
 mod security;
 pub(crate) mod shapes;
@@ -45,6 +48,7 @@ pub(crate) mod vocabulary;
 #[cfg(test)]
 mod workload_tests;
 pub(crate) mod writers;
+mod zones;
 
 pub use options::SurgeOptions;
 pub use report::{ReportOptions, merge_reports};

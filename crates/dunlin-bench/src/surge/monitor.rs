@@ -15,10 +15,17 @@ const PROGRESS_INTERVAL_SECONDS: usize = 5;
 
 #[derive(Clone)]
 pub struct Topology {
+    pub coordinators: Vec<String>,
     pub indexers: Vec<String>,
     pub normal_searchers: Vec<String>,
     pub surge_searchers: Vec<String>,
     pub blob_services: Vec<String>,
+}
+
+impl Topology {
+    pub fn list_searchers(&self) -> Vec<String> {
+        [self.normal_searchers.as_slice(), &self.surge_searchers].concat()
+    }
 }
 
 /// Takes a sample each second until the timeline ends.

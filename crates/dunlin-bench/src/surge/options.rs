@@ -10,7 +10,7 @@ use hyper::header::HeaderValue;
 use serde::{Deserialize, Serialize};
 
 use super::dataset::HISTORY_MS;
-use super::disturbance::Disturbance;
+use super::disturbance::{Disturbance, NEW_SEARCHER_SETTLING_MS, SETTLING_MS, SUDDEN_RAMP_MS};
 use super::timeline::Timeline;
 use crate::local_cluster::LocalOptions;
 
@@ -117,6 +117,9 @@ pub struct ExternalOptions {
     /// The searchers that start and stop at the times in schedule.json.
     #[arg(long, value_delimiter = ',', requires = "indexers", conflicts_with = "control")]
     pub surge_searchers: Vec<String>,
+    /// Needed only for the loss of a zone. The first must be the leader.
+    #[arg(long, value_delimiter = ',', requires = "indexers")]
+    pub coordinators: Vec<String>,
     /// Blob services whose statistics are summed, and to which a disturbance of the store applies.
     #[arg(long, value_delimiter = ',', requires = "indexers")]
     pub blob_services: Vec<String>,
@@ -236,17 +239,22 @@ impl Settings {
     }
 
     pub fn get_timeline(&self) -> Timeline {
-        Timeline::new(self.time_scale)
+        let mut timeline = Timeline::new(self.time_scale);
+        if self.disturbance == Some(Disturbance::SuddenSurge) {
+            timeline.plateau_start_ms =
+                timeline.plateau_start_ms.min(timeline.ramp_start_ms + SUDDEN_RAMP_MS);
+        }
+        timeline
     }
 
     /// A cluster with empty caches may miss the latency targets for this long.
     pub fn get_cold_start_settling_ms(&self) -> f64 {
-        if self.is_sparse { 15_000.0 } else { 60_000.0 }
+        if self.is_sparse { SETTLING_MS } else { 60_000.0 }
     }
 
     /// The same for a new searcher.
     pub fn get_new_searcher_settling_ms(&self) -> f64 {
-        if self.is_sparse { 15_000.0 } else { 30_000.0 }
+        if self.is_sparse { SETTLING_MS } else { NEW_SEARCHER_SETTLING_MS }
     }
 
     /// Whether the services are equal deployments of one hot service, which write to one index.
@@ -319,8 +327,7 @@ impl SurgeOptions {
             settings.indexer_count = external.indexers.len();
             settings.normal_searcher_count = external.searchers.len();
             settings.surge_searcher_count = external.surge_searchers.len();
-            let disturbs_store =
-                !matches!(self.disturbance, None | Some(Disturbance::SlowNodes | Disturbance::StickyClients));
+            let disturbs_store = self.disturbance.is_some_and(Disturbance::affects_store);
             ensure!(
                 !disturbs_store || !external.blob_services.is_empty(),
                 "a --disturbance of the store needs --blob-services"
@@ -328,6 +335,16 @@ impl SurgeOptions {
         } else {
             let is_local = matches!(self.profile, Profile::Smoke | Profile::Local);
             ensure!(is_local, "the tenth, hot-index and curlew profiles need --indexers and --searchers");
+        }
+        if self.disturbance.is_some_and(Disturbance::is_zone_loss) {
+            ensure!(
+                settings.indexer_count.min(settings.normal_searcher_count) >= 2,
+                "the loss of a zone needs at least 2 indexers and 2 searchers"
+            );
+            ensure!(
+                !self.has_external_nodes() || !external.coordinators.is_empty(),
+                "the loss of a zone needs --coordinators"
+            );
         }
         if self.control {
             settings.surge_searcher_count = 0;

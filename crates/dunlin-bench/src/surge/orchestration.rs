@@ -4,14 +4,15 @@ use std::collections::HashSet;
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
-use serde::Serialize;
 
 use super::dataset::{HOT_LINE_FACTOR, HOUR_MS};
-use super::disturbance::{Disturbance, select_slow_nodes};
+use super::disturbance::Disturbance;
 use super::generator::Generator;
 use super::monitor::Topology;
-use super::options::{Fault, Profile, Settings, SurgeOptions};
-use crate::clock::{get_time_ms, sleep_until};
+use super::options::{Profile, Settings, SurgeOptions};
+use super::schedule::{Action, Event, LOSSY_ZONE_PERCENT};
+use super::zones::{GROUP_IDS, ZONE_COUNT, ZoneFirewall, is_in_lost_zone, list_lost_nodes};
+use crate::clock::{sleep_ms, sleep_until};
 use crate::cores::{CoreList, CorePlan};
 use crate::http::{HttpClient, Request};
 use crate::local_cluster::{LocalCluster, NodeSpec, allocate_addresses};
@@ -20,6 +21,8 @@ use crate::local_cluster::{LocalCluster, NodeSpec, allocate_addresses};
 const DEFAULT_MEMORY_CACHE_MB: u64 = 1_024;
 /// An indexer's default, with which it needs 2 GB.
 const INDEXER_MEMORY_CACHE_MB: u64 = 256;
+/// Longer than a first coordinator takes to write the leader record.
+const ELECTION_MS: u64 = 3_000;
 const SEARCHER_MEMORY_MB: u64 = 4_096;
 const LOCAL_SURGE_SEARCHER_MEMORY_MB: u64 = 2_048;
 /// The default of `--id-memory-mb`, and the bytes of it that an id takes.
@@ -27,70 +30,6 @@ const DEFAULT_ID_MEMORY_MB: u64 = 512;
 const BYTES_PER_ID: u64 = 11;
 /// A one-core searcher's budget is this and a quarter more than its memory cache (docs/configuration.md).
 const SEARCHER_WORKING_MEMORY_MB: u64 = 512;
-
-#[derive(Clone, Copy, PartialEq, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Action {
-    Start,
-    Terminate,
-    Kill,
-    Pause,
-    /// Run for 100 ms of every 500 ms, until `Resume`.
-    Slow,
-    Resume,
-}
-
-#[derive(Serialize)]
-pub struct Event {
-    pub unix_ms: f64,
-    pub action: Action,
-    pub address: String,
-}
-
-/// Lists what happens to which node, in order of time.
-pub fn list_events(settings: &Settings, topology: &Topology, start_ms: i64) -> Vec<Event> {
-    let timeline = settings.get_timeline();
-    let mut events = Vec::new();
-    let mut add_event = |elapsed_ms: f64, action, address: &String| {
-        events.push(Event {
-            unix_ms: start_ms as f64 + elapsed_ms.round(),
-            action,
-            address: address.clone(),
-        });
-    };
-    for (index, address) in topology.surge_searchers.iter().enumerate() {
-        add_event(timeline.ramp_start_ms, Action::Start, address);
-        add_event(
-            timeline.get_stop_time_ms(index, topology.surge_searchers.len()),
-            Action::Terminate,
-            address,
-        );
-    }
-    for (fault, fault_ms, address) in [
-        (settings.indexer_fault, timeline.get_indexer_fault_ms(), topology.indexers.last()),
-        (settings.searcher_fault, timeline.get_searcher_fault_ms(), topology.normal_searchers.first()),
-    ] {
-        if let (Some(fault), Some(address)) = (fault, address) {
-            let actions = if fault == Fault::Kill {
-                [Action::Kill, Action::Start]
-            } else {
-                [Action::Pause, Action::Resume]
-            };
-            add_event(fault_ms, actions[0], address);
-            add_event(fault_ms + timeline.fault_duration_ms, actions[1], address);
-        }
-    }
-    if settings.disturbance == Some(Disturbance::SlowNodes) {
-        let period_ms = Disturbance::SlowNodes.get_period_ms(&timeline);
-        let searchers = [topology.normal_searchers.as_slice(), &topology.surge_searchers].concat();
-        for address in select_slow_nodes(&topology.indexers).chain(select_slow_nodes(&searchers)) {
-            add_event(period_ms.start, Action::Slow, address);
-            add_event(period_ms.end, Action::Resume, address);
-        }
-    }
-    events.sort_by(|left, right| left.unix_ms.total_cmp(&right.unix_ms));
-    events
-}
 
 /// A node's memory and disk cache, which together hold `total_bytes`.
 fn split_cache_mb(total_bytes: f64, memory_divisor: u64, max_memory_mb: u64) -> (u64, u64) {
@@ -143,12 +82,35 @@ fn list_cloud_arguments(settings: &Settings) -> Vec<String> {
     ]
 }
 
+/// Returns the firewall, if `disturbance` drops packets.
+fn assign_zones(
+    nodes: &mut [NodeSpec],
+    topology: &Topology,
+    disturbance: Disturbance,
+) -> Result<Option<ZoneFirewall>> {
+    let drops_packets = disturbance != Disturbance::ZoneKilled;
+    for (index, node) in
+        nodes.chunk_by_mut(|left, right| left.role == right.role).flat_map(|role| role.iter_mut().enumerate())
+    {
+        node.zone = Some(format!("zone-{}", index % ZONE_COUNT));
+        node.group_id = drops_packets.then_some(GROUP_IDS[usize::from(!is_in_lost_zone(index))]);
+    }
+    let lost_addresses = list_lost_nodes(topology);
+    let stores = topology.blob_services.iter().filter(|_| disturbance == Disturbance::ZoneCutOff);
+    let addresses = nodes.iter().map(|node| &node.address).chain(stores);
+    let other_addresses: Vec<_> =
+        addresses.filter(|address| !lost_addresses.contains(address)).cloned().collect();
+    drops_packets.then(|| ZoneFirewall::install_table(&lost_addresses, &other_addresses)).transpose()
+}
+
 pub struct ManagedCluster {
     cluster: LocalCluster,
     nodes: Vec<NodeSpec>,
     /// Nodes that were told to exit.
     stopped_addresses: HashSet<String>,
     support_cores: CoreList,
+    firewall: Option<ZoneFirewall>,
+    loss_percent: u32,
     pub topology: Topology,
     /// How the nodes differ from the profile's.
     pub notes: Vec<String>,
@@ -163,7 +125,13 @@ impl ManagedCluster {
         cores: &CorePlan,
         indexer_start_cores: Option<&CoreList>,
     ) -> Result<Self> {
-        let coordinator_count = if settings.profile == Profile::Smoke { 1 } else { 3 };
+        let coordinator_count = if settings.profile == Profile::Smoke
+            && !settings.disturbance.is_some_and(Disturbance::is_zone_loss)
+        {
+            1
+        } else {
+            3
+        };
         let node_count = coordinator_count + cores.indexers.len() + cores.searchers.len();
         let mut addresses = allocate_addresses(node_count + 1)?;
         let blob_address = addresses.remove(0);
@@ -192,7 +160,7 @@ impl ManagedCluster {
         }
         let searcher_arguments = std::iter::repeat_n(normal_arguments, settings.normal_searcher_count)
             .chain(std::iter::repeat(surge_arguments));
-        let nodes: Vec<NodeSpec> =
+        let mut nodes: Vec<NodeSpec> =
             std::iter::repeat_n(("coordinator", &cores.support, Vec::new()), coordinator_count)
                 .chain(cores.indexers.iter().map(|cores| ("indexer", cores, indexer_arguments.clone())))
                 .chain(
@@ -206,7 +174,25 @@ impl ManagedCluster {
                 .map(|((role, cores, arguments), address)| NodeSpec::new(role, &address, cores, arguments))
                 .collect();
         let surge_searchers = addresses.split_off(node_count - settings.surge_searcher_count);
-        let mut first_nodes = nodes[..addresses.len()].to_vec();
+        let normal_searchers = addresses.split_off(addresses.len() - settings.normal_searcher_count);
+        let indexers = addresses.split_off(coordinator_count);
+        let topology = Topology {
+            coordinators: addresses,
+            indexers,
+            normal_searchers,
+            surge_searchers,
+            blob_services: vec![blob_address],
+        };
+        let mut firewall = None;
+        let mut started_count = 0;
+        if let Some(disturbance) = settings.disturbance.filter(|disturbance| disturbance.is_zone_loss()) {
+            firewall = assign_zones(&mut nodes, &topology, disturbance)?;
+            // The first coordinator becomes the leader.
+            cluster.start_nodes(&nodes[..1]).await?;
+            sleep_ms(ELECTION_MS).await;
+            started_count = 1;
+        }
+        let mut first_nodes = nodes[started_count..node_count - settings.surge_searcher_count].to_vec();
         if let Some(start_cores) = indexer_start_cores {
             first_nodes
                 .iter_mut()
@@ -218,20 +204,15 @@ impl ManagedCluster {
             ));
         }
         cluster.start_nodes(&first_nodes).await?;
-        let normal_searchers = addresses.split_off(addresses.len() - settings.normal_searcher_count);
-        let indexers = addresses.split_off(coordinator_count);
         Ok(Self {
             cluster,
             nodes,
             stopped_addresses: HashSet::new(),
             support_cores: cores.support.clone(),
+            firewall,
+            loss_percent: 0,
             notes,
-            topology: Topology {
-                indexers,
-                normal_searchers,
-                surge_searchers,
-                blob_services: vec![blob_address],
-            },
+            topology,
         })
     }
 
@@ -259,41 +240,43 @@ impl ManagedCluster {
         shared_cores.unwrap_or(&self.support_cores).pin_current_process()
     }
 
-    /// Applies the events at their times. Returns when each surge searcher was started.
-    pub async fn apply_events(&mut self, events: &[Event]) -> Result<Vec<f64>> {
-        let mut start_times_ms = Vec::new();
-        for Event { unix_ms, action, address } in events {
-            sleep_until(*unix_ms).await;
-            let signal = match action {
-                Action::Start => {
-                    if self.topology.surge_searchers.contains(address) {
-                        start_times_ms.push(get_time_ms());
-                    }
-                    let node =
-                        self.nodes.iter().find(|node| node.address == *address).context("unknown node")?;
-                    self.cluster.start_node(node)?;
-                    self.stopped_addresses.remove(address);
-                    continue;
-                }
-                Action::Terminate => Signal::TERM,
-                Action::Kill => Signal::KILL,
-                Action::Pause => Signal::STOP,
-                Action::Slow => {
-                    self.cluster.get_process(address)?.start_throttling()?;
-                    continue;
-                }
-                Action::Resume => {
-                    self.cluster.get_process(address)?.stop_throttling();
-                    Signal::CONT
-                }
-            };
-            let process = self.cluster.get_process(address)?;
-            if matches!(action, Action::Terminate | Action::Kill) && process.get_exit_status().is_none() {
-                self.stopped_addresses.insert(address.clone());
+    /// The firewall has one rate for the whole zone, whose nodes have their events at the same time.
+    fn set_loss_percent(&mut self, percent: u32) -> Result<()> {
+        match &self.firewall {
+            Some(firewall) if std::mem::replace(&mut self.loss_percent, percent) != percent => {
+                firewall.set_loss_percent(percent)
             }
-            process.send_signal(signal);
+            _ => Ok(()),
         }
-        Ok(start_times_ms)
+    }
+
+    pub fn apply_event(&mut self, Event { action, address, .. }: &Event) -> Result<()> {
+        let signal = match action {
+            Action::Start => {
+                let node = self.nodes.iter().find(|node| node.address == *address).context("unknown node")?;
+                self.stopped_addresses.remove(address);
+                return self.cluster.start_node(node);
+            }
+            // The autoscaler of a sudden surge may not have asked for this searcher.
+            Action::Terminate if !self.cluster.processes.contains_key(address) => return Ok(()),
+            Action::Terminate => Signal::TERM,
+            Action::Kill => Signal::KILL,
+            Action::Pause => Signal::STOP,
+            Action::Slow => return self.cluster.get_process(address)?.start_throttling(),
+            Action::CutOff => return self.set_loss_percent(100),
+            Action::DropPackets => return self.set_loss_percent(LOSSY_ZONE_PERCENT),
+            Action::Reconnect => return self.set_loss_percent(0),
+            Action::Resume => {
+                self.cluster.get_process(address)?.stop_throttling();
+                Signal::CONT
+            }
+        };
+        let process = self.cluster.get_process(address)?;
+        if matches!(action, Action::Terminate | Action::Kill) && process.get_exit_status().is_none() {
+            self.stopped_addresses.insert(address.clone());
+        }
+        process.send_signal(signal);
+        Ok(())
     }
 
     /// Describes each process that has exited without being told to.

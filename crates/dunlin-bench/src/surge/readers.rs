@@ -8,6 +8,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use super::dataset::HOUR_MS;
+use super::disturbance_targets::{CompletedRequest, record_disturbed_search};
 use super::generator::{Exchange, Generator};
 use super::ledger::VISIBILITY_DELAY_MS;
 use super::oracle::Verified;
@@ -111,6 +112,9 @@ fn record_search(generator: &Generator, exchange: &Exchange, scheduled_ms: f64, 
             results.record_failure(&format!("search {error:#}"), 1);
         }
     }
+    let request =
+        CompletedRequest { backend_index: exchange.backend_index, scheduled_ms, completed_ms, latency_ms };
+    record_disturbed_search(&mut results, exchange, &request);
     if generator.overlaps_indexer_fault(scheduled_ms, completed_ms)
         && (!search.index_prefixes.is_empty() || generator.is_service_faulted(search.service_index))
     {

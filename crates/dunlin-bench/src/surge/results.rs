@@ -32,6 +32,12 @@ pub enum Series {
     ManyServiceBulk,
     FaultedShardSearch,
     FaultedShardBulk,
+    /// Searches and bulks that overlap the loss of a zone, and were sent to another.
+    OtherZoneRequest,
+    /// Searches of up to an hour that do not repeat, until the first searchers of a sudden surge can start.
+    FirstTimeSearch,
+    /// Searches of a sudden surge that got status 429.
+    Refusal,
     Freshness,
     SearchSendLag,
     BulkSendLag,
@@ -43,6 +49,8 @@ pub enum Counter {
     Searches,
     FailedSearches,
     FailedNormalPhaseSearches,
+    /// Panels and alerts that failed during a brownout, although they had been repeating before it.
+    FailedCachedSearches,
     /// Requests that got status 429 while a disturbance allowed it. They are not counted as failed.
     AllowedRefusals,
     /// Lines that were scheduled during the disturbance, and those that were acknowledged during it.
@@ -121,8 +129,17 @@ pub struct Results {
     pub searcher_startup: LatencyHistogram,
     /// The fraction of the earlier writes for which a limit on the store has capacity.
     pub allowed_write_fraction: Option<f64>,
+    pub removed_healthy_node_count: Option<usize>,
+    /// From the start of the disturbance until a node of that zone last reported itself ready.
+    pub cut_off_zone_ready_ms: Option<f64>,
+    /// The autoscaling signal, with its time in the timeline.
+    pub desired_searcher_counts: Vec<(f64, u64)>,
     /// Why the disturbance could not be applied or ended.
     pub disturbance_error: Option<String>,
+}
+
+pub fn is_refusal(error: &anyhow::Error) -> bool {
+    error.to_string().starts_with("status 429:")
 }
 
 impl Results {
@@ -148,6 +165,9 @@ impl Results {
             searcher_memory_budget_bytes: None,
             searcher_startup: LatencyHistogram::default(),
             allowed_write_fraction: None,
+            removed_healthy_node_count: None,
+            cut_off_zone_ready_ms: None,
+            desired_searcher_counts: Vec::new(),
             disturbance_error: None,
         }
     }
@@ -201,6 +221,12 @@ impl Results {
         Some((last.1 - first.1) / (last.0 - first.0) * 1e3)
     }
 
+    pub fn compute_search_core_count(&self, period_ms: (f64, f64)) -> Option<f64> {
+        self.compute_rate(period_ms, |sample| {
+            Some(sample.normal_searchers.cpu_seconds? + sample.surge_searchers.cpu_seconds.unwrap_or(0.0))
+        })
+    }
+
     pub fn record_violation(&mut self, description: String) {
         self.add_count(Counter::Violations, 1);
         if self.violations.len() < MAX_EXAMPLE_COUNT {
@@ -212,7 +238,7 @@ impl Results {
     pub fn count_failed_request(&mut self, counter: Counter, error: &anyhow::Error, scheduled_ms: f64) {
         let is_allowed = self.settings.disturbance.is_some_and(Disturbance::allows_refusals)
             && self.settings.get_exempt_period_ms().contains(&scheduled_ms)
-            && error.to_string().starts_with("status 429:");
+            && is_refusal(error);
         self.add_count(if is_allowed { Counter::AllowedRefusals } else { counter }, 1);
     }
 

@@ -1,12 +1,13 @@
 //! One generator's run: start, preload, timeline, audit, report.
 
-use std::path::Path;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 
+use super::autoscaler::follow_signal;
 use super::balancer::{Balancer, BalancerOptions};
 use super::dataset::{DAY_MS, Dataset};
 use super::disturbance::Disturbance;
@@ -14,16 +15,18 @@ use super::generator::Generator;
 use super::monitor::{Topology, describe_layout, print_preload_progress, print_progress, sample_cluster};
 use super::options::{Settings, SurgeOptions};
 use super::orchestration::{
-    ManagedCluster, compute_cache_sizes_mb, compute_searcher_budget_bytes, find_faulted_services, list_events,
+    ManagedCluster, compute_cache_sizes_mb, compute_searcher_budget_bytes, find_faulted_services,
 };
 use super::preload::{BULKS_PER_CORE_WITHOUT_LATENCY, BULKS_PER_INDEXER_CORE, Preload};
 use super::readers::{audit_services, send_searches};
 use super::report::{print_report, write_report};
 use super::results::{Counter, Results};
+use super::schedule::{Action, Schedule};
 use super::security;
 use super::slow_log::format_slow_search_table;
 use super::store_faults::disturb_store;
 use super::writers::send_live_bulks;
+use super::zones::observe_zone_loss;
 use crate::clock::{get_time_ms, sleep_until};
 use crate::cores::{CoreList, CorePlan};
 use crate::http::HttpClient;
@@ -60,6 +63,7 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
             .notes
             .push("The nodes were external: their cores and caches were not set by this run.".to_owned());
         Topology {
+            coordinators: external.coordinators.clone(),
             indexers: external.indexers.clone(),
             normal_searchers: external.searchers.clone(),
             surge_searchers: external.surge_searchers.clone(),
@@ -88,13 +92,13 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
     results.notes.iter().for_each(|note| eprintln!("Note: {note}"));
     let fixed_start_ms = external.start_at.map(|seconds| seconds as i64 * 1_000);
     if let Some(start_ms) = fixed_start_ms {
-        write_schedule(&settings, &topology, start_ms, &options.output_dir)?;
+        Schedule::new(&settings, &topology, start_ms, &options.output_dir).write_file()?;
     }
 
     let client = security::create_client(&options, &topology.indexers[0]).await?;
     let bearer_token = external.cluster_secret.as_ref().map(|secret| format!("Bearer {secret}").try_into());
     let blob_client = HttpClient::new(bearer_token.transpose()?);
-    let searcher_addresses = [topology.normal_searchers.as_slice(), &topology.surge_searchers].concat();
+    let searcher_addresses = topology.list_searchers();
     let balancer_options = BalancerOptions {
         ready_path: &external.ready_path,
         generator_index: external.generator_index,
@@ -160,7 +164,9 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
     generator.results.lock().preloaded_line_count =
         generator.dataset.services.iter().map(|service| service.count_lines_before(start_ms)).sum();
     generator.results.lock().preload_seconds = (now_ms - preload_start_ms) as f64 / 1e3;
-    write_schedule(&settings, &topology, start_ms, &options.output_dir)?;
+    let schedule = Schedule::new(&settings, &topology, start_ms, &options.output_dir);
+    schedule.write_file()?;
+    eprintln!("The timeline starts at Unix time {}; schedule.json has the node events", start_ms / 1_000);
     let first_live_ms = if settings.is_sparse { start_ms } else { sent_until_ms };
     let bulks = write_runtime.spawn(send_live_bulks(generator.clone(), first_live_ms));
     let search_generator = generator.clone();
@@ -177,21 +183,22 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
             blob_client.clone(),
         ));
     }
+    let mut start_times_ms = HashMap::new();
     let run_timeline = async {
-        let apply_events = async {
-            match &mut cluster {
-                Some(cluster) => cluster.apply_events(&list_events(&settings, &topology, start_ms)).await,
-                None => {
-                    let ramp_start_ms = start_ms as f64 + generator.dataset.timeline.ramp_start_ms;
-                    Ok(vec![ramp_start_ms; settings.surge_searcher_count])
-                }
+        let apply_events = schedule.run_events(|event| {
+            if event.action == Action::Start {
+                start_times_ms.entry(event.address.clone()).or_insert_with(get_time_ms);
             }
-        };
-        let (start_times_ms, lookup, disturbance) = tokio::join!(
+            cluster.as_mut().map_or(Ok(()), |cluster| cluster.apply_event(event))
+        });
+        let (events, lookup, store_fault, zone_loss, autoscaling) = tokio::join!(
             apply_events,
             find_faulted_services(&generator, &topology, &client),
-            disturb_store(&generator, &topology.blob_services, &blob_client)
+            disturb_store(&generator, &topology.blob_services, &blob_client),
+            observe_zone_loss(&generator, &topology, &client),
+            follow_signal(&generator, &topology, &client, &schedule)
         );
+        let disturbance = store_fault.and(zone_loss).and(autoscaling);
         generator.results.lock().disturbance_error = disturbance.err().map(|error| format!("{error:#}"));
         if let Err(error) = lookup {
             generator
@@ -202,9 +209,9 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
         }
         searches.await?;
         bulks.await??;
-        start_times_ms
+        events
     };
-    let start_times_ms = tokio::select! {
+    tokio::select! {
         outcome = run_timeline => outcome?,
         never = print_progress(&generator) => never,
     };
@@ -214,9 +221,8 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
         results.generator_cpu_seconds = generator_cpu_seconds;
         results.add_count(Counter::RetriedBulks, generator.indexers.retry_count.load(Ordering::Relaxed));
         results.add_count(Counter::RetriedSearches, generator.searchers.retry_count.load(Ordering::Relaxed));
-        for (backend, started_ms) in
-            generator.searchers.backends[settings.normal_searcher_count..].iter().zip(start_times_ms)
-        {
+        for backend in &generator.searchers.backends[settings.normal_searcher_count..] {
+            let Some(started_ms) = start_times_ms.get(&backend.address) else { continue };
             results
                 .searcher_startup
                 .record_latency(backend.first_ready_ms.get().map_or(f64::INFINITY, |ms| ms - started_ms));
@@ -240,20 +246,6 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
         results.notes.push(exit);
     }
     print_report(&results, &options.output_dir)
-}
-
-fn write_schedule(
-    settings: &Settings,
-    topology: &Topology,
-    start_ms: i64,
-    output_directory: &Path,
-) -> Result<()> {
-    let path = output_directory.join("schedule.json");
-    let schedule =
-        serde_json::json!({ "start_unix_ms": start_ms, "events": list_events(settings, topology, start_ms) });
-    std::fs::write(&path, serde_json::to_vec_pretty(&schedule)?)?;
-    eprintln!("The timeline starts at Unix time {}; node events are in {}", start_ms / 1_000, path.display());
-    Ok(())
 }
 
 fn get_own_cpu_seconds() -> f64 {

@@ -13,6 +13,7 @@ use crate::http::{HttpClient, Method, Request};
 use crate::store_traffic::Traffic;
 
 const SLOW_PREFIX_DELAY_MS: u32 = 20_000;
+const BROWNOUT_DELAY_MS: u32 = 3_000;
 const STALL_MS: u32 = 1_000;
 const STALL_INTERVAL_MS: usize = 30_000;
 const NARROW_STORE_FRACTION: f64 = 0.5;
@@ -40,7 +41,21 @@ pub async fn disturb_store(generator: &Generator, addresses: &[String], client: 
         Traffic::measure_until(client, addresses, dataset.start_ms as f64 + period_ms.start).await
     };
     let (updates, final_update) = match disturbance {
-        Disturbance::SlowNodes | Disturbance::StickyClients => return Ok(()),
+        Disturbance::SlowNodes
+        | Disturbance::StickyClients
+        | Disturbance::ZoneKilled
+        | Disturbance::ZoneCutOff
+        | Disturbance::ZoneLossy
+        | Disturbance::SuddenSurge => return Ok(()),
+        Disturbance::Brownout => {
+            // An indexer may move to a prefix of docs/storage.md that it has not used yet.
+            let numbered =
+                (0..8).flat_map(|number| [format!("data-{number}"), format!("log-{}", number % 4)]);
+            let traffic = measure_traffic().await?;
+            let prefixes = traffic.list_prefixes().cloned().chain(numbered);
+            let delays: Value = prefixes.map(|prefix| (prefix, BROWNOUT_DELAY_MS)).collect();
+            (vec![json!({"slow_prefixes": delays})], json!({"slow_prefixes": {}}))
+        }
         Disturbance::Stalls => {
             for elapsed_ms in (period_ms.start as u64..period_ms.end as u64).step_by(STALL_INTERVAL_MS) {
                 wait_until(elapsed_ms as f64).await;

@@ -2,6 +2,7 @@
 
 use super::costs::{FILL_COUNTERS, SENT_BYTE_COUNTERS, Tier};
 use super::disturbance::Disturbance;
+use super::disturbance_targets::list_disturbance_figures;
 use super::options::{Profile, Settings};
 use super::query::SearchClass;
 use super::readers::NEW_SEARCHER_WINDOW_MS;
@@ -24,6 +25,7 @@ struct Limits {
     worst_window: Target,
     class_p99: Target,
     failed_searches: Target,
+    failed_bulks: Target,
     throttled_percent: Target,
     acknowledgement_p99: Target,
     added_acknowledgement_percent: Target,
@@ -50,13 +52,17 @@ impl Limits {
         let build_target = |limit: Option<f64>| limit.map_or(Target::None, AtMost);
         let build_target_unless =
             |excluded, limit| build_target((disturbance != Some(excluded)).then_some(limit));
+        // Requests via such a zone may fail, and a client cannot tell which searches need the slow store's bytes.
+        let has_unreachable_zone =
+            matches!(disturbance, Some(Disturbance::ZoneCutOff | Disturbance::ZoneLossy));
+        let has_slow_reads = matches!(disturbance, Some(Disturbance::SlowDataPrefix | Disturbance::Brownout));
         Self {
             search_p99: build_target(p99_ms),
             search_p50: build_target(p99_ms.and(Some(20.0)).filter(|_| !has_only_p99)),
             worst_window: build_target(window_ms.filter(|_| !has_only_p99)),
             class_p99: build_target(p99_ms.map(|limit_ms| 2.0 * limit_ms)),
-            // A client cannot tell which searches need the slow prefix's bytes.
-            failed_searches: build_target_unless(Disturbance::SlowDataPrefix, 0.0),
+            failed_searches: build_target((!has_unreachable_zone && !has_slow_reads).then_some(0.0)),
+            failed_bulks: build_target((!has_unreachable_zone).then_some(0.0)),
             throttled_percent: build_target_unless(Disturbance::OneLimit, 0.1),
             acknowledgement_p99: build_target_unless(Disturbance::Stalls, 400.0),
             added_acknowledgement_percent: build_target_unless(Disturbance::Stalls, 10.0),
@@ -214,7 +220,7 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
         Figure::new("Store: bytes read more than twice", reread_mb, "MB", AtMost(0.0)),
         build_latency("Acknowledgement: p99", &bulks, 0.99, limits.acknowledgement_p99),
         build_latency("Acknowledgement, one service: p50", &[Series::OneServiceBulk], 0.5, AtMost(250.0)),
-        Figure::new("Failed or refused bulks", get_count(Counter::FailedBulks), "", AtMost(0.0)),
+        Figure::new("Failed or refused bulks", get_count(Counter::FailedBulks), "", limits.failed_bulks),
         Figure::new("Store: PUTs per indexer", put_rate, "/s", AtMost(35.0)),
         Figure::new("Indexer CPU added by the surge, of one core", added_indexer_percent, "%", AtMost(25.0)),
         Figure::new(
@@ -284,6 +290,7 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
             AtMost(0.0),
         ),
     ]);
+    figures.extend(list_disturbance_figures(results));
     figures
 }
 
@@ -294,9 +301,7 @@ pub fn list_context_figures(results: &Results) -> Vec<Figure> {
     let get_count = |counter| Some(results.get_count(counter) as f64);
     let get_p99_ms = |series| results.merge_series(&[series]).get_quantile_ms(0.99);
     let plateau_rate = results.settings.search_rate * SURGE_FACTOR;
-    let search_cores = results.compute_rate(plateau, |sample| {
-        Some(sample.normal_searchers.cpu_seconds? + sample.surge_searchers.cpu_seconds.unwrap_or(0.0))
-    });
+    let search_cores = results.compute_search_core_count(plateau);
     let stored_bytes =
         results.samples.iter().rev().find_map(|sample| Some(sample.store.as_ref()?.stored_bytes));
     let line_count = get_count(Counter::AcknowledgedLines);
@@ -319,7 +324,7 @@ pub fn list_context_figures(results: &Results) -> Vec<Figure> {
         ("Stored bytes per line, with garbage", compute_ratio(stored_bytes, line_count), "B"),
         ("Lines before the timeline", Some(results.preloaded_line_count as f64), ""),
         ("Preload duration", Some(results.preload_seconds), "s"),
-        ("Requests refused with 429 under a store limit", get_count(Counter::AllowedRefusals), ""),
+        ("Requests refused with 429 while that was allowed", get_count(Counter::AllowedRefusals), ""),
         ("Searches retried by the balancer", get_count(Counter::RetriedSearches), ""),
         ("Bulks retried by the balancer", get_count(Counter::RetriedBulks), ""),
         ("Stored duplicate or unacknowledged lines", get_count(Counter::ExtraLines), ""),

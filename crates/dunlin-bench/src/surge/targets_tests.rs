@@ -1,6 +1,9 @@
 use super::costs::format_rpc_table;
 use super::disturbance::{Disturbance, select_slow_nodes};
+use super::disturbance_targets::{CompletedRequest, record_disturbed_search};
+use super::generator::Exchange;
 use super::options::{Profile, Settings};
+use super::query::{Search, SearchClass};
 use super::report::print_report;
 use super::results::{ClusterSample, Counter, Results};
 use super::targets::list_target_figures;
@@ -94,4 +97,45 @@ fn report_without_an_audit_has_figures_but_does_not_pass() {
 fn one_node_in_20_is_slow_and_at_least_one() {
     let count_slow_nodes = |node_count| select_slow_nodes(&vec![String::new(); node_count]).count();
     assert_eq!([1, 6, 60, 150].map(count_slow_nodes), [1, 1, 3, 7]);
+}
+
+#[test]
+fn refused_search_misses_only_the_disturbance_target_that_covers_it() {
+    use Disturbance::{Brownout, SuddenSurge, ZoneCutOff};
+    use SearchClass::{Newest, Panel};
+    for (disturbance, class, backend_index, scheduled_ms, name, is_missed) in [
+        (ZoneCutOff, Newest, 1, 215_900.0, "slowest request via", true),
+        (ZoneCutOff, Newest, 3, 220_000.0, "slowest request via", false),
+        (ZoneCutOff, Newest, 1, 276_000.0, "slowest request via", false),
+        (Brownout, Panel, 0, 220_000.0, "of cached data", true),
+        (Brownout, Panel, 0, 271_000.0, "of cached data", false),
+        (Brownout, Newest, 0, 220_000.0, "of cached data", false),
+        (SuddenSurge, Newest, 0, 114_000.0, "first-time", true),
+        (SuddenSurge, Panel, 0, 114_000.0, "first-time", false),
+        (SuddenSurge, Panel, 0, 114_000.0, "slowest refusal", true),
+    ] {
+        let mut results = create_results(Profile::Local, Some(disturbance));
+        let (search, response) = (Search::new(class, 0, 0..1), Err(anyhow::anyhow!("status 429: ")));
+        let exchange = Exchange { search, sent_ms: 0.0, received_ms: 0.0, backend_index, response };
+        let completed_ms = scheduled_ms + 300.0;
+        let request =
+            CompletedRequest { backend_index, scheduled_ms, completed_ms, latency_ms: f64::INFINITY };
+        record_disturbed_search(&mut results, &exchange, &request);
+        assert_eq!(find_figure(&results, name).is_met == Some(false), is_missed, "{name} at {scheduled_ms}");
+    }
+}
+
+#[test]
+fn signal_of_a_sudden_surge_is_compared_with_the_need_from_20_seconds_on() {
+    let mut results = create_results(Profile::Local, Some(Disturbance::SuddenSurge));
+    for second in [310.0, 350.0] {
+        let mut sample = ClusterSample { elapsed_ms: second * 1e3, ..Default::default() };
+        sample.normal_searchers.cpu_seconds = Some(6.0 * second);
+        results.samples.push(sample);
+    }
+    results.desired_searcher_counts = vec![(79_000.0, 3), (81_000.0, 9), (100_000.0, 24), (110_000.0, 48)];
+    assert_eq!(
+        ["lowest signal", "highest signal"].map(|name| find_figure(&results, name).value),
+        [Some(0.9), Some(2.4)]
+    );
 }

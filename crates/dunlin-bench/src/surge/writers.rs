@@ -9,6 +9,7 @@ use tokio::sync::Semaphore;
 
 use super::conditions::{Condition, Identifier};
 use super::dataset::{Dataset, Service};
+use super::disturbance_targets::{CompletedRequest, record_zone_request};
 use super::generator::Generator;
 use super::lines::{Line, MAX_DELAY_MS, append_client_id, append_source};
 use super::query::{Search, SearchClass};
@@ -158,9 +159,8 @@ async fn run_shipper(generator: Generator, shipper_index: usize, first_ms: i64, 
 async fn send_live_bulk(generator: &Generator, mut bulk: Bulk, scheduled_ms: f64, should_probe: bool) {
     let dataset = &generator.dataset;
     let send_lag_ms = generator.get_elapsed_ms() - scheduled_ms;
-    let mut used_last_indexer = false;
-    let observe_attempt = |index| used_last_indexer |= index + 1 == dataset.settings.indexer_count;
-    let outcome = send_bulk(generator, &mut bulk, observe_attempt).await;
+    let mut backend_indexes = Vec::new();
+    let outcome = send_bulk(generator, &mut bulk, |index| backend_indexes.push(index)).await;
     if scheduled_ms < 0.0 {
         if let Err(error) = outcome {
             generator.results.lock().record_failure(&format!("before the timeline, bulk {error:#}"), 1);
@@ -171,9 +171,15 @@ async fn send_live_bulk(generator: &Generator, mut bulk: Bulk, scheduled_ms: f64
     let latency_ms = if outcome.is_ok() { completed_ms - scheduled_ms } else { f64::INFINITY };
     let services = &dataset.shippers[bulk.plan.shipper_index].service_indexes;
     let is_faulted = generator.overlaps_indexer_fault(scheduled_ms, completed_ms)
-        && (used_last_indexer || services.iter().any(|&index| generator.is_service_faulted(index)));
+        && (backend_indexes.contains(&(dataset.settings.indexer_count - 1))
+            || services.iter().any(|&index| generator.is_service_faulted(index)));
     {
         let mut results = generator.results.lock();
+        let backend_index = backend_indexes.first().copied().unwrap_or(0);
+        record_zone_request(
+            &mut results,
+            &CompletedRequest { backend_index, scheduled_ms, completed_ms, latency_ms },
+        );
         results.record_latency(Series::BulkSendLag, send_lag_ms);
         if let Err(error) = &outcome {
             results.count_failed_request(Counter::FailedBulks, error, scheduled_ms);
