@@ -51,6 +51,7 @@ def run_ramp(arguments: argparse.Namespace, launcher: Launcher, searcher_count: 
         f"{launcher.binary}-bench",
         "surge",
         "--control",
+        "--sparse",
         f"--profile={arguments.profile}",
         f"--start-at={start_time}",
         f"--time-scale={arguments.time_scale}",

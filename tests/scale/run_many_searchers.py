@@ -205,6 +205,7 @@ def run_surge(arguments: argparse.Namespace, launcher: Launcher) -> int:
         f"{launcher.binary}-bench",
         "surge",
         "--profile=local",
+        "--sparse",
         f"--start-at={start_time}",
         f"--time-scale={scale}",
     ]

@@ -89,7 +89,7 @@ pub fn list_disturbance_figures(results: &Results) -> Vec<Figure> {
                     "ms",
                     AtMost(10_000.0),
                 ),
-                Figure::new("Zone loss: healthy nodes removed or ejected", removed_count, "", AtMost(0.0)),
+                Figure::new("Zone loss: healthy nodes removed", removed_count, "", AtMost(0.0)),
             ]
         }
         Some(Disturbance::Brownout) => {

@@ -10,7 +10,7 @@ use super::fields::{Field, Measure};
 use super::lines::{ERROR_LEVEL, Line};
 use super::vocabulary::TEMPLATES;
 
-/// Shorter words are prepositions, for which nobody searches.
+/// Most shorter words are prepositions.
 const MIN_WORD_LENGTH: usize = 4;
 
 pub fn draw_item<T: Copy>(rng: &mut Rng, items: &[T]) -> T {

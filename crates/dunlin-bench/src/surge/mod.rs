@@ -1,7 +1,8 @@
 //! The incident search benchmark. docs/benchmarks.md defines the workload.
 //!
-//! `dataset`, `lines` and `searches` are pure functions of the seed. `ledger` records what was sent and
-//! acknowledged, and `oracle` checks answers against those two alone. The rest applies load and reports.
+//! The data (`dataset`, `lines`, `fields`, `traces`) and the searches (`searches`, `filters`, `investigations`) are
+//! pure functions of the seed. `ledger` records what was sent and acknowledged, and `oracle` checks answers against
+//! the data and the ledger alone. The rest applies load and reports.
 
 mod aggregation_checks;
 mod autoscaler;

@@ -11,6 +11,7 @@ use super::dataset::HOUR_MS;
 use super::disturbance_targets::{CompletedRequest, record_disturbed_search};
 use super::generator::{Exchange, Generator};
 use super::ledger::VISIBILITY_DELAY_MS;
+use super::lines::MAX_DELAY_MS;
 use super::oracle::Verified;
 use super::oracle_queue::OracleQueue;
 use super::query::{Search, SearchClass};
@@ -152,11 +153,14 @@ pub async fn audit_services(generator: Generator) -> Result<()> {
     let all_time_ms = dataset.preload_end_ms - dataset.settings.history_ms - HOUR_MS..get_time_ms() as i64;
     let counts =
         (0..dataset.services.len()).map(|index| Search::new(SearchClass::Alert, index, all_time_ms.clone()));
+    // A failed or repeated bulk stays in doubt, so a third of the searches end before any line of the timeline.
+    let get_elapsed_ms =
+        |slot: u64| if slot.is_multiple_of(3) { -MAX_DELAY_MS as f64 } else { dataset.timeline.end_ms };
     let samples = AUDIT_SLOTS
         .into_iter()
         .filter(|&(first, _)| first == 0 || !dataset.settings.is_sparse)
         .flat_map(|(first, slot_count)| first..first + slot_count)
-        .map(|slot| Search { spans_services: false, ..build_search(dataset, slot, dataset.timeline.end_ms) });
+        .map(|slot| Search { spans_services: false, ..build_search(dataset, slot, get_elapsed_ms(slot)) });
     let searches: Vec<Search> =
         counts.chain(samples).filter(|item| generator.owns_service(item.service_index)).collect();
     let spawn_audit = |search: Search| {

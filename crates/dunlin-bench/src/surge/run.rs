@@ -237,9 +237,13 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
     eprintln!("Auditing every service");
     write_runtime.spawn(audit_services(generator.clone())).await??;
 
-    let layout = describe_layout(&client, &topology.indexers[0], &settings.index_prefix).await;
     let mut results = generator.results.lock().clone();
-    results.notes.push(layout.unwrap_or_else(|error| format!("The indexes' layout is unknown: {error:#}")));
+    if generator.index == 0 {
+        let layout = describe_layout(&client, &topology.indexers[0], &settings.index_prefix).await;
+        results
+            .notes
+            .push(layout.unwrap_or_else(|error| format!("The indexes' layout is unknown: {error:#}")));
+    }
     results.is_audited = true;
     for exit in cluster.iter_mut().flat_map(ManagedCluster::list_unexpected_exits) {
         results.add_count(Counter::UnexpectedExits, 1);

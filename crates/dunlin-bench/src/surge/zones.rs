@@ -2,7 +2,7 @@
 //!
 //! Node `i` of each role is in zone `i % 3`, and zone 0 is lost. It must have the leader.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::process::Command;
 use std::time::Duration;
 
@@ -109,18 +109,12 @@ pub async fn observe_zone_loss(
     let leader = members.iter().find(|(_, state)| *state == "leader").context("the cluster has no leader")?.0;
     ensure!(lost_nodes.contains(leader), "the leader {leader} is not in the lost zone");
     sleep_until(dataset.start_ms as f64 + period_ms.start).await;
-    let watch_members = async {
-        let mut removed_nodes = None;
-        while generator.get_elapsed_ms() < period_ms.end {
-            if let Ok(current) = fetch_members(client, observer).await {
-                let is_removed = |node: &&String| current.get(*node).is_none_or(|state| state == "ejected");
-                let healthy_nodes = members.keys().filter(|node| !lost_nodes.contains(node));
-                removed_nodes.get_or_insert_with(BTreeSet::new).extend(healthy_nodes.filter(is_removed));
-            }
-            sleep_ms(POLL_INTERVAL_MS).await;
-        }
-        removed_nodes
-    };
+    // The polls overlap, since each waits for the lost nodes, and a removed node rejoins within a second or so.
+    let poll_times_ms = (period_ms.start as i64..period_ms.end as i64).step_by(POLL_INTERVAL_MS as usize);
+    let watch_members = join_all(poll_times_ms.map(async |elapsed_ms| {
+        sleep_until((dataset.start_ms + elapsed_ms) as f64).await;
+        fetch_members(client, observer).await
+    }));
     let request = Request::new_get("/_ready");
     let watch_readiness = async |address: &String| {
         let mut last_ready_ms = period_ms.start;
@@ -135,10 +129,14 @@ pub async fn observe_zone_loss(
     let cut_off_nodes = lost_nodes
         .iter()
         .filter(|node| disturbance == Disturbance::ZoneCutOff && !topology.coordinators.contains(node));
-    let (removed_nodes, ready_times_ms) =
+    let (memberships, ready_times_ms) =
         tokio::join!(watch_members, join_all(cut_off_nodes.map(watch_readiness)));
+    let memberships: Vec<_> = memberships.into_iter().flatten().collect();
+    let healthy_nodes = members.keys().filter(|node| !lost_nodes.contains(node));
+    let removed_nodes =
+        healthy_nodes.filter(|node| memberships.iter().any(|current| !current.contains_key(*node)));
     let mut results = generator.results.lock();
-    results.removed_healthy_node_count = removed_nodes.map(|nodes| nodes.len());
+    results.removed_healthy_node_count = (!memberships.is_empty()).then(|| removed_nodes.count());
     results.cut_off_zone_ready_ms = ready_times_ms.into_iter().reduce(f64::max);
     Ok(())
 }
