@@ -84,3 +84,9 @@ sampled live values wins, and quoted numbers count as numbers beside plain ones.
 
 Reading every footer first would make a large index unsearchable for minutes. Serving it without types until then would change readings shortly after the upgrade. So an index's
 first view waits for a sample of its 8 newest segments, and the table is marked as truncated until the background pass has read the other footers. The takeover, writes and commits wait for neither.
+
+The first version served a sample before it was committed. After a crash in the next seconds, the successor sampled again, now with rows from after the upgrade, and chose other types.
+The first view therefore also waits for a commit. The background pass's additions are still served at once.
+
+Before that change, with 20,000 one-line indexes of 0.4.0 on 2 indexers (a development build, the `cloud` profile), one index was searchable 3.9 s after the start, and 3.7 s after the next restart.
+The first count of all got 503 after 8 s, and its repeat took 0.3 s.

@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+import signal
 import struct
 import zlib
 from pathlib import Path
@@ -15,7 +16,7 @@ from bucket_fixture import (
     read_fixture,
     upload_objects,
 )
-from secured_cluster import Client, Cluster, wait_until
+from secured_cluster import Client, Cluster, format_bulk, wait_until
 
 FIXTURE_PATHS = sorted(FIXTURE_DIRECTORY.glob("*.zip"))
 NEWER_VERSION = 999
@@ -123,6 +124,21 @@ def test_fields_of_an_earlier_release_keep_their_reading(tmp_path: Path) -> None
         assert cluster.stop_nodes(nodes) == [0, 0]
         nodes = cluster.start_nodes("indexer", "searcher")
         assert fetch_readings() == expected
+
+
+def test_crash_after_the_upgrade_keeps_field_types(tmp_path: Path) -> None:
+    objects, _ = read_fixture(FIXTURE_DIRECTORY / "cases/mixed-fields-v6.zip")
+    with Cluster(tmp_path) as cluster:
+        upload_objects(cluster.start_blob_service(), objects)
+        cluster.start_nodes("coordinator")
+        for _ in range(2):
+            nodes = cluster.start_nodes("indexer", "searcher")
+            client = cluster.create_client(nodes[1])
+            client.wait_for_success("GET /logs/_count")
+            fields = client.fetch_json("GET /logs/_mapping")["logs"]["mappings"]["properties"]
+            assert fields["quoted29"]["type"] == "text"
+            client.fetch_json("POST /logs/_bulk", format_bulk({"index": {}}, {"quoted29": 7}))
+            cluster.stop_nodes(nodes, signal.SIGKILL)
 
 
 def raise_version(content: bytes, magic: bytes) -> bytes:

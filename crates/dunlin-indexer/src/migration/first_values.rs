@@ -2,7 +2,7 @@
 //!
 //! Those releases read a field by all its live values: quoted numbers beside plain ones were numbers. Each path gets the
 //! kind that keeps that reading for most of a sample of its values. A takeover waits for none of this. An index's first
-//! view waits for the sample of its newest segments, and the others are read in the background.
+//! view waits until the sample of its newest segments is committed, and the others are read in the background.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -217,8 +217,23 @@ impl Shard {
         Ok(())
     }
 
+    /// Returns once each of `uuids` has first values that a successor would keep.
+    pub(crate) async fn seed_for_view(self: &Arc<Self>, uuids: &[IndexUuid]) -> Result<()> {
+        self.seed_newest_segments(uuids).await?;
+        let is_committed = || {
+            let state = self.state.lock();
+            !uuids.iter().filter_map(|uuid| state.indexes.get(uuid)).any(|index| index.has_uncommitted_seed)
+        };
+        if is_committed() {
+            return Ok(());
+        }
+        self.state.lock().uncommitted_seeds.is_awaited = true;
+        self.request_commit();
+        self.wait_until(is_committed).await
+    }
+
     /// Ends [`Seeding::Pending`] for each of `uuids`.
-    pub(crate) async fn seed_newest_segments(self: &Arc<Self>, uuids: &[IndexUuid]) -> Result<()> {
+    async fn seed_newest_segments(self: &Arc<Self>, uuids: &[IndexUuid]) -> Result<()> {
         let pending_uuids = {
             let state = self.state.lock();
             let is_pending = |uuid: &IndexUuid| {

@@ -278,7 +278,7 @@ impl Shard {
     }
 
     /// `condition` is checked after each advance and commit. Fails if the ownership ends first.
-    async fn wait_until(&self, condition: impl Fn() -> bool) -> Result<()> {
+    pub(crate) async fn wait_until(&self, condition: impl Fn() -> bool) -> Result<()> {
         loop {
             let notified = self.progress_signal.notified();
             if condition() {

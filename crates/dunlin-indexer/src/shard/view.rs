@@ -83,7 +83,7 @@ impl Shard {
                 Ok(view) => return Ok(view),
                 Err(stale_indexes) => stale_indexes,
             };
-            self.seed_newest_segments(&stale_indexes).await?;
+            self.seed_for_view(&stale_indexes).await?;
             self.refresh_for_request(stale_indexes).await?;
         }
     }

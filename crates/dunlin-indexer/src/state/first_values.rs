@@ -11,10 +11,40 @@ use super::ShardState;
 use crate::format::entry::Key;
 use crate::migration::Seeding;
 
+/// The indexes that have `has_uncommitted_seed`.
+#[derive(Default)]
+pub(crate) struct UncommittedSeeds {
+    uuids: Vec<IndexUuid>,
+    /// The first this many are in the running commit.
+    committing_count: usize,
+    /// Whether a view waits for the next commit.
+    pub is_awaited: bool,
+}
+
+impl UncommittedSeeds {
+    pub(crate) fn start_commit(&mut self) {
+        (self.committing_count, self.is_awaited) = (self.uuids.len(), false);
+    }
+}
+
 impl ShardState {
+    /// Call it when a commit is confirmed.
+    pub(crate) fn publish_committed_seeds(&mut self) {
+        let seeds = &mut self.uncommitted_seeds;
+        for uuid in seeds.uuids.drain(..std::mem::take(&mut seeds.committing_count)) {
+            let Some(index) = self.indexes.get_mut(&uuid) else { continue };
+            index.has_uncommitted_seed = false;
+            self.views.lock().apply_change(index.create_list_change());
+        }
+    }
+
     /// The caller holds the index's `publish_lock`.
     pub(crate) fn publish_first_values(&mut self, uuid: IndexUuid, values: FirstValues, seeding: Seeding) {
         let Some(index) = self.indexes.get_mut(&uuid) else { return };
+        if index.seeding == Seeding::Pending {
+            index.has_uncommitted_seed = true;
+            self.uncommitted_seeds.uuids.push(uuid);
+        }
         (index.first_values, index.seeding) = (values, seeding);
         self.changed_keys.insert(Key::FirstValues(uuid));
         self.views.lock().apply_change(index.create_first_values_change());

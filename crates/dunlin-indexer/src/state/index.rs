@@ -217,6 +217,8 @@ pub(crate) struct Index {
     /// Of the operations up to `refreshed_sequence`.
     pub first_values: FirstValues,
     pub seeding: Seeding,
+    /// No head has the end of [`Seeding::Pending`] yet. A successor might sample other kinds, so no view is served.
+    pub has_uncommitted_seed: bool,
     /// Counts the requests for a review of `first_values`.
     pub removal_count: u32,
     pub id_filter: IdFilter,
@@ -244,6 +246,7 @@ impl Index {
             deferred_deletes: Vec::new(),
             first_values: FirstValues::default(),
             seeding: Seeding::Complete,
+            has_uncommitted_seed: false,
             removal_count: 0,
             id_filter: IdFilter::default(),
             last_exact_write_time: None,
@@ -375,8 +378,9 @@ impl Index {
     pub(crate) fn create_list_change(&self) -> ListChange {
         let first_unrefreshed = self.buffer.records.front().map(|record| record.last_sequence);
         // An index without its first values lags behind every view.
-        let first_unrefreshed =
-            (self.seeding == Seeding::Pending).then(SequenceNumber::default).or(first_unrefreshed);
+        let first_unrefreshed = (self.seeding == Seeding::Pending || self.has_uncommitted_seed)
+            .then(SequenceNumber::default)
+            .or(first_unrefreshed);
         ListChange { index: self.uuid, first_unrefreshed, ..ListChange::default() }
     }
 

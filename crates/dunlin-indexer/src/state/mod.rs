@@ -132,6 +132,7 @@ pub(crate) struct ShardState {
     pub is_catalog_loaded: bool,
     /// When each segment with deleted rows is rewritten without them.
     pub expunge_times: BTreeMap<(IndexUuid, SegmentId), Timestamp>,
+    pub uncommitted_seeds: first_values::UncommittedSeeds,
     /// See [`Value::PathReview`].
     path_reviews: BTreeMap<IndexUuid, Option<Timestamp>>,
     /// The keys, other than those of segments and tombstones, that the next commit writes.
@@ -173,6 +174,7 @@ impl ShardState {
             catalog: BTreeMap::new(),
             is_catalog_loaded: false,
             expunge_times: BTreeMap::new(),
+            uncommitted_seeds: Default::default(),
             path_reviews: BTreeMap::new(),
             changed_keys: BTreeSet::new(),
             changed_segments: BTreeMap::new(),
