@@ -65,3 +65,17 @@ These are the means of the slow log (over 150 ms), as the range of the three run
 
 They wait for bytes, not for CPU or views. On the plateau the tier is 30 to 40% busy and loads 325 to 440 MB/s, and loading and fetching are 70 to 90% of a slow search of one index. A fifth to over a quarter of those bytes
 come from the store, none of whose requests was throttled. How many of them belong to the last hour, which the owners should hold, was not traced.
+
+## The new disturbances
+
+These runs only show that each disturbance takes effect and that its targets can be missed. Each is one run of dfd576cd on `smoke` with `--time-scale 0.3`, on five cores shared with other runs.
+
+| Disturbance | Result |
+|---|---|
+| `zone-killed` | Nothing failed; the slowest request via other zones took 2.8 s. |
+| `zone-cut-off` | 3.4 s, but the zone stayed ready for all 18 s, and 654 requests via it failed. |
+| `zone-lossy` | 5.3 s, and 3 healthy nodes were removed. |
+| `brownout` | 427 bulks and 425 repeated searches failed. |
+| `sudden-surge`, 8 M lines, 170 searches/s | First-time searches were refused, a refusal took up to 6.9 s, and the signal was 0.8 to 1.8 times the need. |
+
+Packets are dropped by nftables on input. The TCP proxies of `faults` can only hold bytes, which is no model of 30% loss.
