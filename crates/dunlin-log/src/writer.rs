@@ -205,7 +205,7 @@ impl LogWriter {
             failed_store_indexes.retain(|&other| other != index);
             failed_store_indexes.insert(0, index);
             // A shard moves to the new stream only after two fast commits.
-            store.avoid_store(index);
+            failed_store_indexes.iter().for_each(|&index| store.avoid_store(index));
         }
         let id = generate_stream_id(environment, store, Some(slow_prefix_index), &failed_store_indexes);
         Self::start_stream(id, failed_store_indexes, environment, store, config.clone(), metrics.clone())

@@ -30,6 +30,12 @@ struct PrefixState {
     failure_time: Option<MonotonicTime>,
 }
 
+impl PrefixState {
+    fn has_recent_failure(&self, now: MonotonicTime) -> bool {
+        self.failure_time.is_some_and(|time| now - time < AVOIDANCE_PERIOD)
+    }
+}
+
 pub(crate) struct PrefixHealth {
     environment: Environment,
     backend: Arc<dyn StoreBackend>,
@@ -50,10 +56,12 @@ impl PrefixHealth {
 
     pub(crate) fn is_avoided(&self, key: &str) -> bool {
         let now = self.environment.get_monotonic_time();
-        self.is_slow(key)
-            || self.is_outlier(key, |state| {
-                state.is_slow || state.failure_time.is_some_and(|time| now - time < AVOIDANCE_PERIOD)
-            })
+        self.is_slow(key) || self.is_outlier(key, |state| state.is_slow || state.has_recent_failure(now))
+    }
+
+    pub(crate) fn has_recent_failure(&self, key: &str) -> bool {
+        let now = self.environment.get_monotonic_time();
+        parse_data_prefix(key).is_some_and(|index| self.prefixes.lock()[index].has_recent_failure(now))
     }
 
     fn is_slow(&self, key: &str) -> bool {

@@ -145,6 +145,11 @@ impl Store {
         self.0.health.is_avoided(key)
     }
 
+    /// Whether an upload to the data prefix of `key` has lately failed. That can be true for every prefix.
+    pub fn has_recent_upload_failure(&self, key: &str) -> bool {
+        self.0.health.has_recent_failure(key)
+    }
+
     /// Makes new data objects avoid the store at `index`, as after a failed upload to each of its data prefixes.
     pub fn avoid_store(&self, index: usize) {
         for prefix_index in 0..crate::layout::DATA_PREFIX_COUNT {

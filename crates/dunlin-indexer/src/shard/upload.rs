@@ -15,6 +15,8 @@ use crate::format::format_object_key;
 use crate::format::mirror::{compute_mirror_id, compute_original_id};
 
 const CONCURRENT_UPLOAD_COUNT: usize = 16;
+/// Per object. With two healthy prefixes of eight, one name in 28 has both itself and its mirror there.
+const MAX_SKIPPED_NAME_COUNT: u64 = 256;
 
 #[derive(Clone)]
 pub(super) struct ObjectAllocator {
@@ -23,12 +25,18 @@ pub(super) struct ObjectAllocator {
 }
 
 impl ObjectAllocator {
-    /// Skips the names whose prefix `store` avoids, or whose mirror's prefix.
+    /// Skips the names whose prefix `store` avoids, or whose mirror's prefix. It avoids at most half of the prefixes,
+    /// so the first names are also skipped for any recent failure.
     pub(super) fn allocate_object(&mut self, store: &Store) -> ObjectId {
+        let fallback_number = self.next_object.number + MAX_SKIPPED_NAME_COUNT;
         loop {
             let object = self.next_object;
             self.next_object.number += 1;
-            let is_avoided = |object| store.is_prefix_avoided(&format_object_key(self.shard, object));
+            let is_avoided = |candidate| {
+                let key = format_object_key(self.shard, candidate);
+                store.is_prefix_avoided(&key)
+                    || object.number < fallback_number && store.has_recent_upload_failure(&key)
+            };
             if !is_avoided(object) && !is_avoided(compute_mirror_id(self.shard, object)) {
                 return object;
             }
