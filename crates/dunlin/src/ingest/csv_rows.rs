@@ -42,6 +42,17 @@ pub fn is_time_column(name: &str) -> bool {
     name == "ts" || !name.contains(' ') && TIME_COLUMN_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
 }
 
+/// As `is_time_column`, but the suffix must be a whole word, unlike in `update` or `RUNTIME`.
+fn ends_with_time_word(name: &str) -> bool {
+    let is_word_boundary = |pair: &[u8]| {
+        !pair[0].is_ascii_alphabetic() || pair[0].is_ascii_lowercase() && pair[1].is_ascii_uppercase()
+    };
+    let word_start = name.as_bytes().windows(2).rposition(is_word_boundary).map_or(0, |index| index + 1);
+    let is_last_word = |word: &str| name.as_bytes()[word_start..].eq_ignore_ascii_case(word.as_bytes());
+    is_time_column(name)
+        && ["ts", "time", "timestamp", "date", "datetime", "at"].into_iter().any(is_last_word)
+}
+
 /// Leading zeros and exponents are more likely part of an identifier.
 fn is_decimal_number(cell: &str) -> bool {
     let digits = cell.strip_prefix('-').unwrap_or(cell);
@@ -81,7 +92,7 @@ impl CsvReader {
             || names.len() > 1
                 && names.iter().all(|name| is_column_name(name))
                 && (format == InputFormat::AutoWithCsvExtension
-                    || names.iter().any(|name| is_time_column(name)));
+                    || names.iter().any(|name| ends_with_time_word(name)));
         is_header.then_some(reader)
     }
 

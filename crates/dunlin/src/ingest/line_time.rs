@@ -37,7 +37,7 @@ pub const TIME_FIELDS: [&str; 19] = [
     "t",
 ];
 /// A fraction, `AM` or `PM`, a zone and a missing year may follow each. A space matches any amount of whitespace.
-const TIME_FORMATS: [&str; 15] = [
+const TIME_FORMATS: [&str; 16] = [
     ISO_8601_FORMAT,
     "%Y-%m-%d %H:%M:%S",
     "%b %d %H:%M:%S",        // Syslog, journalctl
@@ -52,6 +52,7 @@ const TIME_FORMATS: [&str; 15] = [
     "%Y.%m.%d %H:%M:%S",     // ClickHouse
     "%a, %d %b %Y %H:%M:%S", // RFC 2822
     "%b %d, %Y %H:%M:%S",    // java.util.logging
+    "%b %d, %Y @ %H:%M:%S",  // Kibana's CSV export
     "%a %d %b %Y %H:%M:%S",  // `date` in some locales
 ];
 /// Other spellings of a UTC time that a server reads: ISO 8601's basic format, and that of access logs.

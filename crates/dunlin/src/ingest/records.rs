@@ -442,10 +442,16 @@ impl RecordReader {
 
     /// The first cell that has a time, if it is the row's first or its column is named as a time.
     fn find_cell_time(&mut self, cells: &[(String, &str)]) -> Option<Timestamp> {
-        let cells = cells.iter().enumerate();
-        let mut cells = cells
-            .filter(|(index, (name, value))| is_time_column(name) || *index == 0 && value.starts_with('"'));
-        cells.find_map(|(_, (_, value))| self.parser.parse_value(decode_value(value).trim()))
+        let texts: Vec<_> = (cells.iter().enumerate())
+            .filter(|(index, (name, value))| is_time_column(name) || *index == 0 && value.starts_with('"'))
+            .map(|(_, (_, value))| decode_value(value))
+            .collect();
+        texts.iter().find_map(|text| self.parser.parse_value(text.trim())).or_else(|| {
+            // The date and the time of day can be two columns.
+            let mut joined_texts =
+                texts.windows(2).map(|pair| format!("{} {}", pair[0].trim(), pair[1].trim()));
+            joined_texts.find_map(|text| self.parser.parse_value(&text))
+        })
     }
 
     fn add_json(&mut self, number: u64, json: String, is_csv_row: bool) -> Result<(), String> {
@@ -464,7 +470,16 @@ impl RecordReader {
         let members = if first_value.is_some() { Vec::new() } else { list_members(&json) };
         let stored_value = first_value.or_else(|| find_member(&members, TIMESTAMP_FIELD));
         if let Some(value) = stored_value.filter(|value| !has_override && !is_absent_value(value)) {
-            let (time, new_value) = self.adjust_timestamp_value(value).unzip();
+            let (mut time, mut new_value) = self.adjust_timestamp_value(value).unzip();
+            // Kibana exports `@timestamp` in a format that the server refuses.
+            if is_csv_row
+                && time.is_none()
+                && let Some(own_time) = self.parser.parse_value(&decode_value(value))
+            {
+                time = Some(own_time);
+                let assigned_time = self.assign_time(time);
+                new_value = Some(Some(self.parser.format_timestamp_value(assigned_time, None)));
+            }
             let document = new_value.flatten().map(|new_value| {
                 let (before, after) = split_around(&json, value);
                 [before, &new_value, after].concat()

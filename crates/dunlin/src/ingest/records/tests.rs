@@ -498,9 +498,25 @@ async fn reads_csv_as_fields() {
     ]);
     assert_eq!(json!(read_documents(text, &[]).await), expected);
     assert!(read_file(text, &[]).await.1[0].starts_with("1 lines do not have one cell"));
-    for line in
-        ["INFO,main,started", "Out of time, retrying", "Checking for an update", "2026-01-02 03:04:05,time"]
-    {
+    for line in [
+        "INFO,main,started",
+        "INFO|update|started",
+        "RUNTIME,ready",
+        "Out of time, retrying",
+        "Checking for an update",
+        "2026-01-02 03:04:05,time",
+    ] {
         assert_eq!(read_field(line, &[], "message").await, json!([line]));
+    }
+}
+
+#[tokio::test]
+async fn reads_csv_time_from_two_columns_or_in_kibana_format() {
+    for text in [
+        "date\ttime\tmessage\n2026-01-02\t03:04:05.123\ta",
+        "Id,Date,Time\n1,2026-01-02,\"03:04:05,123\"",
+        "\"@timestamp\",message\n\"Jan 2, 2026 @ 03:04:05.123\",a",
+    ] {
+        assert_eq!(read_field(text, &[], "@timestamp").await, json!(["2026-01-02T03:04:05.123Z"]), "{text}");
     }
 }
