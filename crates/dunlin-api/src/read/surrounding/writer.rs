@@ -100,6 +100,16 @@ mod tests {
             (r#"{"pod":"","meta.host":"a"}"#, "meta.host pod"),
             (r#"{"host":null,"container_id":"1"}"#, "container_id"),
             (r#"{"k8s.pod.uid":"p","nginx.host":"b","event":{"pod":"q"}}"#, "k8s.pod.uid"),
+            (r#"{"host":"a","labels":{"pod":"p"}}"#, "host labels.pod"),
+            (r#"{"host":"-","meta.host":"a"}"#, "host meta.host"),
+            (r#"{"host":"a","container_id":"1"}"#, "container_id host"),
+            (r#"{"kubernetes_pod_name":"p","http_host":"b","virtual_host":"c"}"#, "kubernetes_pod_name"),
+            (r#"{"k8s_container_name":"c","container_id":"1"}"#, "container_id k8s_container_name"),
+            (r#"{"syslog_host":"r","app_meta":{"host":"a"}}"#, "app_meta.host syslog_host"),
+            (r#"{"log_host":"r","host_id":"1","remote_host":"b"}"#, "host_id log_host"),
+            (r#"{"container":{"uid":1000},"meta":{"host":"a"}}"#, "container.uid meta.host"),
+            (r#"{"k8s_pod_name":"p","event":{"pod":{"name":"q"}}}"#, "k8s_pod_name"),
+            (r#"{"docker_container_id":"1","alert.container_name":"c"}"#, "docker_container_id"),
             (r#"{"host":["a", 2, null],"http_host":"b","virtual_host":"c"}"#, "host"),
         ] {
             assert_eq!(select_paths(source, &[(source, 1)]), expected_paths, "{source}");
