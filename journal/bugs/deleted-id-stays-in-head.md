@@ -7,4 +7,4 @@
 - **Fix.** A removal is dropped unless its page holds ids. If it does, a commit rewrites that page, up to four at a time, and leaves the current ids in the head.
   A shard commits while either is pending, also for a head of an earlier release. A deleted index's tombstones expire at the next maintenance round.
 - **Cost,** by design: one more commit on an idle shard. After a burst of deletes that reached the pages, up to four more page uploads per commit until those expire. No format changed.
-- **Tests.** `deleted_id_stays_in_head.py`, and `erasure.rs` in `dunlin-indexer`.
+- **Tests.** The timer scenarios `deleted-id-erased` and `deleted-id-erased-under-writes`, and `erasure.rs` in `dunlin-indexer`.
