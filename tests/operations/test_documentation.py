@@ -1,7 +1,8 @@
-"""The manual lists exactly the flags that a node has, and every cited page exists."""
+"""The manual lists exactly the flags and crates that exist, and every cited page exists."""
 
 import re
 import subprocess
+import tomllib
 
 from secured_cluster import DUNLIN_BINARY, REPOSITORY
 
@@ -21,3 +22,13 @@ def test_every_cited_page_exists() -> None:
     command = ["git", "grep", "-IohE", r"(journal|journal/bugs|docs)/[a-z0-9-]+\.md"]
     paths = set(subprocess.check_output(command, cwd=REPOSITORY, text=True).split())
     assert [path for path in paths if not (REPOSITORY / path).exists()] == []
+
+
+def test_code_map_lists_every_crate_after_its_dependencies() -> None:
+    names = re.findall(
+        r"^\| `(dunlin[a-z-]*)` \|", (REPOSITORY / "ARCHITECTURE.md").read_text(), re.MULTILINE
+    )
+    assert sorted(names) == sorted(path.name for path in (REPOSITORY / "crates").iterdir())
+    for index, name in enumerate(names):
+        manifest = tomllib.loads((REPOSITORY / "crates" / name / "Cargo.toml").read_text())
+        assert set(manifest.get("dependencies", {})).isdisjoint(names[index:]), name

@@ -139,7 +139,7 @@ def select_reproductions(options: argparse.Namespace) -> list[Reproduction]:
         for path in paths
         for reproduction in read_reproductions(path, options.control)
         if options.cores in (None, "exclusive" if reproduction.has_exclusive_cores else "shared")
-        and (options.names or reproduction.expected_failure != "depends on timing")
+        and (options.names or options.control or reproduction.expected_failure != "depends on timing")
     ]
     return sorted(reproductions, key=lambda reproduction: -reproduction.duration_seconds)
 
