@@ -120,9 +120,8 @@ fn declare_changed_fields(
                 if (&before.mapping, template_before) == (&after.mapping, template_after) {
                     continue;
                 }
-                // In a declared field, a value of another type would be absent.
+                // A declared number, boolean or date would truncate or omit later values of other types.
                 template_before.is_some()
-                    || !kind.json_types.is_mixed()
                     || matches!(before.mapping.field_type, FieldType::Text | FieldType::Keyword)
             }
             _ => continue,

@@ -330,6 +330,18 @@ async fn returns_timestamp_alias_without_source(client: Client) {
 }
 
 async fn replaces_dynamic_templates(client: Client) {
+    // Declaring `count` as `long` would truncate its later fractions.
+    client.fetch_json("POST /untemplated/_doc?refresh", json!({"count": 1})).await;
+    let template = json!({"match_mapping_type": "long", "mapping": {"type": "keyword"}});
+    client
+        .assert_error(
+            "PUT /untemplated/_mapping",
+            json!({"dynamic_templates": [{"a": template}]}),
+            400,
+            "[count]",
+        )
+        .await;
+
     let create_template = |name: &str| json!({name: {"match": name, "mapping": {"type": "keyword"}}});
     let create_mapping = |names: &[&str]| json!({"dynamic_templates": Vec::from_iter(names.iter().map(|name| create_template(name)))});
     let mut mappings = create_mapping(&["host", "user"]);
