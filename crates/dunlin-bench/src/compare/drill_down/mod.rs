@@ -32,6 +32,9 @@ use crate::surge::searches::STEPS_PER_DRILL_DOWN;
 use crate::surge::shapes::DIVERSE_SHAPES;
 
 const DEFAULT_LINE_COUNT: u64 = 10_000_000;
+/// A failed step is infinitely slow, so its kind has the rate 0.
+const FAILED_SAMPLE: WorkSample =
+    WorkSample { count: 0, cpu_seconds: f64::INFINITY, wall_seconds: f64::INFINITY };
 const PERCENTILE_TOLERANCE: f64 = 0.02;
 
 struct Configuration {
@@ -53,19 +56,28 @@ impl Configuration {
     }
 
     /// Runs every step once. The oracle checks Dunlin's answers, and its objections are added to `disagreements`.
+    /// A step that Dunlin fails has no answer. One that a peer fails is an error, since it would flatter Dunlin.
     async fn fetch_answers(
         &self,
         dataset: &Dataset,
         steps: &[Search],
         concurrency: usize,
         disagreements: &mut Vec<String>,
-    ) -> Result<Vec<Answer>> {
+    ) -> Result<Vec<Option<Answer>>> {
         let searches = self.build_searches(dataset, steps);
         let responses = stream::iter(&searches).map(|requests| self.engine.send_search(requests));
-        let responses: Vec<_> = responses.buffered(concurrency).try_collect().await?;
+        let allow_failure = |response: Result<_>| match response {
+            Err(error) if self.engine.kind.is_dunlin() => {
+                eprintln!("{error:#}");
+                Ok(None)
+            }
+            response => response.map(Some),
+        };
+        let responses: Vec<_> = responses.buffered(concurrency).map(allow_failure).try_collect().await?;
         let spans = [VisibleSpan { end_ms: dataset.start_ms, is_required: true, max_copies: 1 }];
         let checked_count = if self.engine.kind.is_dunlin() { super::CHECKED_QUERY_COUNT } else { 0 };
         for (step, bodies) in steps.iter().zip(&responses).take(checked_count) {
+            let Some(bodies) = bodies else { continue };
             let oracle = Oracle::new(dataset, step, |_| Some(&spans), PERCENTILE_TOLERANCE);
             if let Err(error) = oracle.check_answer(&bodies[0]) {
                 disagreements.push(format!("{} and the oracle on {step:?}: {error:#}", self.name));
@@ -79,7 +91,7 @@ impl Configuration {
             })?;
             Ok(answer)
         };
-        responses.iter().map(parse_answer).collect()
+        responses.iter().map(|bodies| bodies.as_ref().map(parse_answer).transpose()).collect()
     }
 }
 
@@ -153,12 +165,14 @@ pub async fn compare_drill_downs(
     let (steps_per_round, concurrency) = (options.steps_per_round.get(), options.server_core_count);
     for kind in StepKind::ALL {
         let steps = draw_steps(&dataset, kind, steps_per_round * options.rounds as usize);
-        let mut first_answers = None;
+        let (mut first_answers, mut failure_flags) = (None, Vec::new());
         for configuration in &configurations {
             let answers =
                 configuration.fetch_answers(&dataset, &steps, concurrency, &mut disagreements).await?;
+            failure_flags.push(answers.iter().any(Option::is_none));
             let expected_answers = first_answers.get_or_insert_with(|| answers.clone());
             for ((expected, answer), step) in expected_answers.iter().zip(&answers).zip(&steps) {
+                let (Some(expected), Some(answer)) = (expected, answer) else { continue };
                 if let Err(error) = expected.check_agreement(answer) {
                     let (first_name, name) = (&configurations[0].name, &configuration.name);
                     disagreements.push(format!("{first_name} and {name} on {step:?}: {error}"));
@@ -172,7 +186,11 @@ pub async fn compare_drill_downs(
         }
         configurations.iter_mut().for_each(|configuration| configuration.samples.push(Vec::new()));
         for steps in steps.chunks(steps_per_round) {
-            for configuration in &mut configurations {
+            for (configuration, &has_failed_step) in configurations.iter_mut().zip(&failure_flags) {
+                if has_failed_step {
+                    configuration.samples[kind as usize].push(FAILED_SAMPLE);
+                    continue;
+                }
                 let searches = configuration.build_searches(&dataset, steps);
                 let sample =
                     measure_whole_passes(&configuration.engine, &searches, concurrency, options.seconds)
