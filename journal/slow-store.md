@@ -28,4 +28,6 @@ before it, since neither response is used until it ends. After a pause or 6 s of
 - An indexer still reports a probe of over 1.8 s as a lost store, so that a single slow indexer loses its shards. The health is therefore red.
 - In the simulation's `store-slow`, before the last change, 3 to 14 of about 50 bulks failed in each of 5 seeds. The sampled failures waited for a catalog change.
 - That scenario requires two thirds to succeed, and failed in 2 of 20 seeds. With the lease confirmed while an index is created, it fails in 1 of 20 (seed 2), which is within noise.
-  A bulk to a new index still waits for the preceding catalog batch, its own, and its log slot: up to 9.6 s. Overlapping the catalog's batches was not tried.
+  A bulk to a new index waited for the preceding catalog batch, its own, and its log slot: up to 9.6 s.
+- A catalog write now overlaps one that has taken 500 ms, and repeats its entries, so that no order of failures leaves a gap. By itself that took the scenario from 27 to 9 failures in the same 300 seeds.
+  A bulk to an index that is being deleted still fails: the deletion needs three writes in turn, which take 9.6 s of the bulk's 8.5 s.

@@ -49,7 +49,8 @@ pub trait CatalogShard: Send + Sync + 'static {
     async fn load_entries(&self) -> Result<Vec<(String, Bytes)>>;
 
     /// Applies all of `entries` or none, and returns once they are durable. `None` deletes a key. Keys are
-    /// distinct and at most 512 bytes; values are binary. Calls never overlap, and a failed call is repeated.
+    /// distinct and at most 512 bytes; values are binary. A failed call is repeated. Overlapping calls must take
+    /// effect in the order of their first polls.
     async fn write_entries(&self, entries: Vec<(String, Option<Bytes>)>) -> Result<()>;
 
     /// Succeeds only if the ownership lease held at this call, as for a view: at once, unless the store is slow.

@@ -4,10 +4,11 @@
 //! refusal too, waits until all that it was decided on is durable. Only durable changes are sent to shards, so a
 //! version number never denotes two contents, and a successor resumes from the same records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use dunlin_cluster::Membership;
 use dunlin_core::{CpuPriority, Environment, Error, HashSet, IndexUuid, MonotonicTime, Result, format_error};
 use futures::StreamExt;
@@ -23,9 +24,14 @@ use super::transaction::{Transaction, WorkingState};
 use super::work_budget::WorkBudget;
 use crate::limits::{EXPRESSION_QUEUE_TIMEOUT, create_expression_queue_error};
 use crate::messages::*;
-use crate::records::{ENTRY_FORMAT, EntryKey, IndexRecord};
+use crate::records::{ENTRY_FORMAT, Entry, EntryKey, IndexRecord};
 
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// A write waits at most this long for the preceding one. It exceeds the store's usual latency.
+const OVERLAP_DELAY: Duration = Duration::from_millis(500);
+const MAX_OVERLAPPING_BATCH_COUNT: usize = 16;
+/// Larger batches are not repeated in an overlapping write.
+const MAX_REPEATED_BYTES: usize = 256 << 10;
 const NAME_RANGE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_QUEUED_CHANGE_COUNT: usize = 100_000;
 /// A delivery sends a mapping once to each shard, so larger ones send fewer copies.
@@ -58,6 +64,13 @@ struct Writer {
     started_batch_count: u64,
     durable_batch_count: u64,
     is_ended: bool,
+}
+
+struct Batch {
+    changes: Vec<(EntryKey, Option<Entry>)>,
+    /// `changes`, encoded.
+    entries: Vec<(String, Option<Bytes>)>,
+    byte_count: usize,
 }
 
 impl Ownership {
@@ -356,34 +369,78 @@ impl Ownership {
         self.change_sender.send_changes(plan_retention_checks(&record)).await.1.map_or(Ok(()), Err)
     }
 
-    /// Writes one batch at a time. A failed write is repeated, since it may have taken effect.
+    /// Every write holds all batches that are not yet durable, so whichever writes take effect, the shard has a prefix of
+    /// the batches. A write overlaps only a slow one. A failed write is repeated, since it may have taken effect.
     pub async fn write_batches(&self) -> Result<()> {
+        let (mut batches, mut writes) = (VecDeque::<Batch>::new(), FuturesUnordered::new());
+        let mut overlap_time = self.environment.get_monotonic_time();
         loop {
-            self.changes_queued.notified().await;
-            let changes = {
-                let mut writer = self.writer.lock();
-                if writer.working.queued_changes.is_empty() {
-                    continue;
+            let is_idle = writes.is_empty();
+            let may_overlap = batches.len() < MAX_OVERLAPPING_BATCH_COUNT
+                && batches.iter().map(|batch| batch.byte_count).sum::<usize>() <= MAX_REPEATED_BYTES;
+            let wait_for_changes = async move {
+                if !is_idle {
+                    self.environment.sleep_until(overlap_time).await;
                 }
-                writer.started_batch_count += 1;
-                std::mem::take(&mut writer.working.queued_changes)
+                self.changes_queued.notified().await;
             };
-            let mut entries = Vec::with_capacity(changes.len());
-            for (key, entry) in &changes {
-                let value =
-                    entry.as_ref().map(|entry| ENTRY_FORMAT.encode_record(&(key, entry))).transpose()?;
-                entries.push((key.to_string(), value.map(Into::into)));
-            }
-            while let Err(error) = self.shard.write_entries(entries.clone()).await {
-                tracing::warn!(%error, "cannot write to the catalog");
+            if is_idle && !batches.is_empty() {
                 self.environment.sleep(RETRY_DELAY).await;
+            } else {
+                tokio::select! {
+                    biased;
+                    Some(result) = writes.next() => {
+                        match result {
+                            Ok(batch_count) => self.apply_durable_batches(&mut batches, batch_count),
+                            Err(error) => tracing::warn!(%error, "cannot write to the catalog"),
+                        }
+                        continue;
+                    }
+                    () = wait_for_changes, if may_overlap => match self.take_batch()? {
+                        Some(batch) => batches.push_back(batch),
+                        None => continue,
+                    },
+                }
             }
+            let mut entries = BTreeMap::new();
+            batches.iter().for_each(|batch| entries.extend(batch.entries.iter().cloned()));
+            let batch_count = self.writer.lock().started_batch_count;
+            writes.push(async move {
+                self.shard.write_entries(Vec::from_iter(entries)).await.map(|()| batch_count)
+            });
+            overlap_time = self.environment.get_monotonic_time() + OVERLAP_DELAY;
+        }
+    }
+
+    fn take_batch(&self) -> Result<Option<Batch>> {
+        let changes = {
+            let mut writer = self.writer.lock();
+            if writer.working.queued_changes.is_empty() {
+                return Ok(None);
+            }
+            writer.started_batch_count += 1;
+            std::mem::take(&mut writer.working.queued_changes)
+        };
+        let (mut entries, mut byte_count) = (Vec::with_capacity(changes.len()), 0);
+        for (key, entry) in &changes {
+            let value = entry.as_ref().map(|entry| ENTRY_FORMAT.encode_record(&(key, entry))).transpose()?;
+            let key = key.to_string();
+            byte_count += key.len() + value.as_ref().map_or(0, Vec::len);
+            entries.push((key, value.map(Into::into)));
+        }
+        Ok(Some(Batch { changes: Vec::from_iter(changes), entries, byte_count }))
+    }
+
+    /// Applies the oldest of `batches` until `batch_count` are durable in all.
+    fn apply_durable_batches(&self, batches: &mut VecDeque<Batch>, batch_count: u64) {
+        let applied_count = batch_count.saturating_sub(self.writer.lock().durable_batch_count);
+        for Batch { changes, .. } in batches.drain(..applied_count as usize) {
             self.update_durable_state(|state| {
                 changes.into_iter().for_each(|(key, entry)| drop(state.apply_change(key, entry)))
             });
             self.writer.lock().durable_batch_count += 1;
-            self.batch_written.notify_waiters();
         }
+        self.batch_written.notify_waiters();
     }
 
     /// Keeps a delivery running for every index with a durable pending version or deletion.
@@ -493,7 +550,6 @@ fn list_awaited_versions(state: &CatalogState, mutation: &Mutation) -> Vec<(Inde
 mod tests {
     use std::pin::pin;
 
-    use bytes::Bytes;
     use dunlin_cluster::MemoryNetwork;
     use dunlin_core::NodeId;
     use futures::FutureExt;

@@ -509,6 +509,7 @@ impl Shard {
     }
 
     /// Logs a record without documents, and returns its sequence number once it is durable.
+    /// Nothing is awaited before the append, since the catalog relies on the order of overlapping calls.
     pub(crate) async fn write_metadata(
         &self,
         fill_record: impl FnOnce(&ShardState, &mut Record),
