@@ -59,7 +59,7 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
 
         if "--outage" in sys.argv:
             time.sleep(OUTAGE_SECONDS)
-            return {"isolation_count": 0}, {"isolation_count": leader.read_log().count("access to the store")}
+            return {"isolation_count": 0}, {"isolation_count": leader.read_log().count("cause=Some(Store)")}
         if role == "indexer":
             write_lines(searcher.port)
             is_opened = wait_until(
@@ -68,7 +68,7 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
             )
             return {"is_opened": True, "is_isolated": not is_control}, {
                 "is_opened": is_opened,
-                "is_isolated": "access to the store" in leader.read_log(),
+                "is_isolated": "cause=Some(Store)" in leader.read_log(),
             }
 
         def is_searchable(name: str) -> bool:
