@@ -66,6 +66,33 @@ A day of Curlew's largest index would read 140 GB for the word and 26 GB for the
 - Distinct counts and percentiles cost the most by far. Some get 400, because their aggregations need over 256 MiB. The top 5 users with percentiles per minute are refused at only 2 M rows.
 - The speedup of the sparse percentiles varies from 1.2 to 4.2, for an unknown reason. The host delayed the machine's CPUs for 28 s in run 1, and for 165 and 117 s in the others.
 
+## dfd576cd on three cores of a busy machine
+
+These are single runs, in which all processes shared the cores.
+
+| Run | Result |
+|---|---|
+| `wide --quick`: 1,000 indexes, 2 M rows | A trace costs 94 ms of CPU, and errors by service 85 ms. |
+| `wide --sizes 40000`, with freshness probes | Stopped after 10 minutes. A trace took 9 to 120 s, one timed out, and the searcher was twice removed as silent. |
+| `indexer-cores --quick` | 140,000 lines/s on one core. On two, 187,000 with 1.15 cores busy and 429s from the memory budget. |
+
+`compare --drill-down --line-count 2000000 --steps-per-round 24` had 2 server cores and a 1.5 GB heap. All answers agreed. It flatters Dunlin: OpenSearch warmed up for 10 CPU-seconds per kind
+instead of 90, and at a fifth of the default size the peers' fixed costs weigh more.
+
+| Times the best peer (target 2) | No mapping | Mapping |
+|---|--:|--:|
+| Add a value | 10.0 | 8.6 |
+| Exclude a value | 14.2 | 12.0 |
+| Zoom | 7.7 | 5.7 |
+| A word in any field | 2.1 | 1.5 |
+| A rare word | 0.83 | 1.1 |
+| A trace id | 4.2 | 0.93 |
+| A numeric id | 0.22 | 0.27 |
+| Counts by a field | 1.3 | 1.2 |
+| Counts by message | 0.56 | 0.53 |
+| Distinct counts | 0.61 | 0.50 |
+| Percentiles | 1 of 72 refused | 1 of 72 refused |
+
 ## What made a measurement untrue
 
 | First version | Effect | Now |
