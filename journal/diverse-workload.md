@@ -50,6 +50,9 @@ A wrong guess: that the audit is always exact. A failed or repeated bulk stays i
 
 The short timeline gives empty caches 15 s before the ramp, where the full one gives 60 s. So these figures are largely those of a cold start, and they vary 3.6-fold between runs.
 
+One later run of 5a8864ff had no wrong answer in 7,344 checks, but 368 timeouts and 189 refusals, so its p99 is infinite; its p50 was 14.5 ms. It was not alternated with the runs above, and its
+virtual CPUs waited 65 s for their host, against 2 to 9 s. So it neither shows nor excludes a regression.
+
 ## Where the slowest searches wait
 
 These are the means of the slow log (over 150 ms), as the range of the three runs. Phases overlap, and `leaves` hides whatever another searcher waited for.
