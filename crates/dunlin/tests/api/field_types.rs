@@ -332,7 +332,7 @@ async fn returns_timestamp_alias_without_source(client: Client) {
 async fn replaces_dynamic_templates(client: Client) {
     // Declaring `count` as `long` would truncate its later fractions.
     client.fetch_json("POST /untemplated/_doc?refresh", json!({"count": 1})).await;
-    let template = json!({"match_mapping_type": "long", "mapping": {"type": "keyword"}});
+    let template = json!({"match": "count", "mapping": {"type": "keyword"}});
     client
         .assert_error(
             "PUT /untemplated/_mapping",
