@@ -148,9 +148,12 @@ impl MultiplexedConnection {
         let Connection { permit, expiry_time, lacks_required_tls, .. } = &*self.socket_connection;
         let (permit, eviction) = permit.add_stream().ok_or_else(create_limit_error)?;
         let connection = Connection::new(permit, *expiry_time, *lacks_required_tls);
-        Abortable::new(self.api.serve_request(request, &connection), eviction)
+        let mut response = Abortable::new(self.api.serve_request(request, &connection), eviction)
             .await
-            .map_err(|_| create_limit_error())?
+            .map_err(|_| create_limit_error())??;
+        // It concerns only this call's entry. The calls that use `socket_connection` decide when the socket closes.
+        response.headers_mut().remove(CONNECTION);
+        Ok(response)
     }
 }
 
