@@ -66,6 +66,23 @@ A day of Curlew's largest index would read 140 GB for the word and 26 GB for the
 - Distinct counts and percentiles cost the most by far. Some get 400, because their aggregations need over 256 MiB. The top 5 users with percentiles per minute are refused at only 2 M rows.
 - The speedup of the sparse percentiles varies from 1.2 to 4.2, for an unknown reason. The host delayed the machine's CPUs for 28 s in run 1, and for 165 and 117 s in the others.
 
+Three later runs on such a machine had `wide --sizes 4000 --seconds 10` on 14 cores, and `indexer-cores` with 8 on 14 and with 1 on 4. More indexes were not run there.
+
+| Figure | Target | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|--:|
+| A trace in 4,000 indexes with 8 M rows, CPU ms of all nodes | 15 | 1,264 | 2,740 | 2,189 |
+| The searcher's part | | 818 | 1,489 | 1,167 |
+| Errors by service, likewise | 50 | 571 | 1,431 | 923 |
+| The searcher's part | | 426 | 827 | 608 |
+| Searches of both kinds | | 34 | 18 | 23 |
+| Curlew's cores for 20 traces a second, derived in proportion to indexes | | 253 | 548 | 438 |
+| Lines/s of an indexer on 1 core | | 154,000 | 128,000 | 154,000 |
+| On 8 cores | | 313,000 | 266,000 | 317,000 |
+| Their ratio | 4 | 2.03 | 2.07 | 2.05 |
+| Seconds for which the host delayed the machine's CPUs | | 37 | 309 | 83 |
+
+The wide figures vary twofold, in the order of the host's delays. The 8-core indexer used 2.7 to 2.8 cores, while its default memory budget refused about 6,500 bulks a run.
+
 ## dfd576cd on three cores of a busy machine
 
 These are single runs, in which all processes shared the cores.
