@@ -170,6 +170,16 @@ impl ByteCache {
         }
     }
 
+    /// Leaves `byte_count` of the memory tier's capacity to other caches, until the next call.
+    pub fn set_reserved_memory(&self, byte_count: u64) {
+        let capacity = self.0.memory_capacity.saturating_sub(byte_count);
+        if capacity != self.0.memory.capacity() {
+            self.0.memory.set_capacity(capacity);
+            self.0.metrics.memory_bytes.set(self.0.memory.weight() as i64);
+        }
+    }
+
+    /// It includes the reserved memory.
     pub fn get_memory_capacity(&self) -> u64 {
         self.0.memory_capacity
     }

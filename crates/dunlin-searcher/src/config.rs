@@ -18,6 +18,10 @@ pub struct SearcherConfig {
     pub reader_cache_bytes: u64,
     /// The budget of cached views.
     pub view_cache_bytes: u64,
+    /// The budget of the indexes that a searcher builds from segments.
+    pub run_cache_bytes: u64,
+    /// What the caches above hold beyond this, together, is taken from the memory cache of segment bytes.
+    pub derived_allowance_bytes: u64,
     /// The replicas of a shard unit with up to this many rows of the last hour also serve its fetches. A higher
     /// value saves RPCs, but every replica then caches every column. See `journal/assigned-replicas.md`.
     pub max_local_rows_per_core: u64,
@@ -45,13 +49,15 @@ pub struct SearcherConfig {
 }
 
 impl SearcherConfig {
-    /// For a node that has `fraction` of the memory that the default caches of footers and views need.
-    pub fn scale_caches(self, fraction: f64) -> Self {
-        let scale_bytes = |byte_count: u64| (byte_count as f64 * fraction) as u64;
+    /// For a node whose memory cache has a capacity of `cache_bytes`. Segment bytes keep at least a third of it.
+    pub fn for_memory(cache_bytes: u64, derived_allowance_bytes: u64) -> Self {
         Self {
-            reader_cache_bytes: scale_bytes(self.reader_cache_bytes),
-            view_cache_bytes: scale_bytes(self.view_cache_bytes),
-            ..self
+            result_cache_bytes: derived_allowance_bytes / 3 + cache_bytes / 8,
+            reader_cache_bytes: derived_allowance_bytes / 2 + cache_bytes / 8,
+            view_cache_bytes: derived_allowance_bytes / 6,
+            run_cache_bytes: cache_bytes / 3,
+            derived_allowance_bytes,
+            ..Self::default()
         }
     }
 }
@@ -62,6 +68,8 @@ impl Default for SearcherConfig {
             result_cache_bytes: 32 << 20,
             reader_cache_bytes: 48 << 20,
             view_cache_bytes: 16 << 20,
+            run_cache_bytes: 256 << 20,
+            derived_allowance_bytes: 96 << 20,
             max_local_rows_per_core: 300_000,
             max_unit_rows_per_core: 8_000_000,
             min_distributed_segment_rows: 30_000,

@@ -231,6 +231,10 @@ impl SegmentReads {
         self.loader.cache.remove_segment(segment);
     }
 
+    pub(crate) fn count_reader_bytes(&self) -> u64 {
+        self.readers.weight()
+    }
+
     pub(crate) fn find_open_reader(&self, job: &SegmentJob) -> Option<Arc<SegmentReader>> {
         job.reader.clone().or_else(|| self.readers.get(&job.entry.summary.id))
     }

@@ -116,6 +116,11 @@ impl SearcherNode {
         });
     }
 
+    /// The memory of all caches of data that is derived from segments.
+    fn count_derived_bytes(&self) -> u64 {
+        self.results.as_ref().map_or(0, |results| results.weight()) + self.reads.count_reader_bytes()
+    }
+
     fn get_status(&self) -> SearcherStatus {
         let (queue, loader) = (self.scheduler.get_queue_state(), &self.reads.loader);
         let cache = loader.cache.get_statistics();
@@ -154,6 +159,8 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
             .take_replaced_segments()
             .into_iter()
             .for_each(|segment| node.reads.remove_segment(segment));
+        let excess_bytes = node.count_derived_bytes().saturating_sub(node.config.derived_allowance_bytes);
+        node.reads.loader.cache.set_reserved_memory(excess_bytes);
         let status = node.get_status();
         let refused_count = status.refused_count - previous.refused_count;
         let offered_count = node.metrics.arrivals.get() - offered_total;

@@ -8,6 +8,8 @@ use dunlin_cluster::Role;
 use dunlin_core::Environment;
 
 const SEARCHER_MIB_PER_CORE: u64 = 512;
+/// The default cache of a searcher without a memory limit.
+const SEARCHER_CACHE_MIB_PER_CORE: u64 = 1_024;
 /// With the default cache, an indexer then has 2 GiB.
 const INDEXER_UNCACHED_MIB: u64 = 1_728;
 const BUILD_MIB_PER_CORE: u64 = 324;
@@ -24,6 +26,20 @@ pub struct MemoryPlan {
     pub build_mib: u64,
 }
 
+/// Without `limit_mib`, other processes may share the machine, so the cache takes at most a quarter of its memory.
+fn compute_max_searcher_cache_mib(limit_mib: Option<u64>, core_count: u64) -> u64 {
+    let cache_mib = match limit_mib {
+        Some(limit_mib) => limit_mib.saturating_sub(SEARCHER_MIB_PER_CORE * core_count) * 4 / 5,
+        None => (SEARCHER_CACHE_MIB_PER_CORE * core_count).min(read_machine_memory_mib().unwrap_or(0) / 4),
+    };
+    cache_mib.max(SEARCHER_CACHE_MIB_PER_CORE)
+}
+
+fn read_machine_memory_mib() -> Option<u64> {
+    let text = std::fs::read_to_string("/proc/meminfo").ok()?;
+    Some(text.split_once("MemTotal:")?.1.split_whitespace().next()?.parse::<u64>().ok()? >> 10)
+}
+
 impl MemoryPlan {
     /// Without `limit_mib`, the node is assumed to have the memory that `docs/configuration.md` recommends.
     pub fn new(role: Role, limit_mib: Option<u64>, cache_mib: Option<u64>, core_count: u64) -> Result<Self> {
@@ -32,7 +48,12 @@ impl MemoryPlan {
                 return Ok(Self { cache_mib: 0, budget_mib: MIN_UNCACHED_MIB, build_mib: 0 });
             }
             Role::Indexer => (256, 13, INDEXER_UNCACHED_MIB, 50),
-            Role::Searcher => (1_024, 58, SEARCHER_MIB_PER_CORE * core_count, 60),
+            Role::Searcher => (
+                compute_max_searcher_cache_mib(limit_mib, core_count),
+                58,
+                SEARCHER_MIB_PER_CORE * core_count,
+                60,
+            ),
         };
         let cache_mib = cache_mib.unwrap_or(
             limit_mib.map_or(max_cache_mib, |limit| max_cache_mib.min(limit * cache_percent / 100)),
@@ -52,9 +73,9 @@ impl MemoryPlan {
         Ok(Self { cache_mib, budget_mib: uncached_mib * budget_percent / 100, build_mib })
     }
 
-    /// The fraction of its default caches of footers and views that a searcher has memory for.
-    pub fn get_cache_fraction(&self) -> f64 {
-        (2.0 * self.budget_mib as f64 / SEARCHER_MIB_PER_CORE as f64).min(1.0)
+    /// What a searcher's caches of derived data may hold without taking memory from the cache of segment bytes.
+    pub fn get_derived_allowance_bytes(&self) -> u64 {
+        (self.budget_mib << 20) * 5 / 16
     }
 
     /// The fraction of its default buffers that an indexer has memory for.
@@ -123,6 +144,10 @@ mod tests {
             Some(MemoryPlan { cache_mib: 580, budget_mib: 165, build_mib: 0 })
         );
         assert_eq!(create_plan(Some(1_000), Some(800)), None);
+        for (limit_mib, core_count, expected_cache_mib) in [(32_000, 8, 18_560), (8_192, 8, 3_276)] {
+            let plan = MemoryPlan::new(Role::Searcher, Some(limit_mib), None, core_count).unwrap();
+            assert_eq!(plan.cache_mib, expected_cache_mib);
+        }
     }
 
     #[test]

@@ -77,7 +77,7 @@ pub struct NodeArguments {
     /// The node's total memory, from which its budget for requests follows [default: the container's limit]
     #[arg(long, env = "DUNLIN_MEMORY_LIMIT_MB")]
     memory_limit_mb: Option<u32>,
-    /// The memory cache of segment bytes [default: 1024 on a searcher, 256 on an indexer, less under a low memory limit]
+    /// The memory cache of segment bytes [default: from the memory limit and the cores]
     #[arg(long, env = "DUNLIN_MEMORY_CACHE_MB")]
     memory_cache_mb: Option<u32>,
     /// The disk cache of segment bytes. An indexer's should hold its last hour.
@@ -86,9 +86,9 @@ pub struct NodeArguments {
     /// An indexer's memory for checking client-chosen ids, at 11 bytes each.
     #[arg(long, env = "DUNLIN_ID_MEMORY_MB", default_value_t = (IndexerConfig::default().max_id_hash_bytes >> 20) as u32)]
     id_memory_mb: u32,
-    /// A searcher's cache of per-segment results. 0 turns it off.
-    #[arg(long, env = "DUNLIN_RESULT_CACHE_MB", default_value_t = (SearcherConfig::default().result_cache_bytes >> 20) as u32)]
-    result_cache_mb: u32,
+    /// A searcher's cache of results. 0 turns it off [default: from the memory cache]
+    #[arg(long, env = "DUNLIN_RESULT_CACHE_MB")]
+    result_cache_mb: Option<u32>,
     /// The cluster grows to this many shards for each indexer, and never shrinks. Coordinators use it.
     #[arg(long, env = "DUNLIN_SHARDS_PER_INDEXER", default_value_t = CoordinatorConfig::default().shards_per_indexer as u16, value_parser = clap::value_parser!(u16).range(1..))]
     shards_per_indexer: u16,
@@ -274,6 +274,7 @@ fn create_node_config(
         None => listen_address.to_string(),
     };
     let convert_to_bytes = |mebibytes: u32| u64::from(mebibytes) << 20;
+    let searcher = SearcherConfig::for_memory(memory.cache_mib << 20, memory.get_derived_allowance_bytes());
     Ok(NodeConfig {
         role,
         zone: arguments.zone.clone().unwrap_or_default(),
@@ -298,8 +299,10 @@ fn create_node_config(
             ..IndexerConfig::default().scale_buffers(memory.get_buffer_fraction())
         },
         searcher: SearcherConfig {
-            result_cache_bytes: convert_to_bytes(arguments.result_cache_mb),
-            ..SearcherConfig::default().scale_caches(memory.get_cache_fraction())
+            result_cache_bytes: arguments
+                .result_cache_mb
+                .map_or(searcher.result_cache_bytes, convert_to_bytes),
+            ..searcher
         },
     })
 }
