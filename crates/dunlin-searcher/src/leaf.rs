@@ -6,6 +6,7 @@
 //! Invariant: each task is merged into the result at most once, and a task that is neither merged nor
 //! ruled out by the plan is listed as a failure, unless the future is dropped.
 
+mod jobs;
 mod old_rounds;
 
 use std::hash::Hash;
@@ -23,9 +24,9 @@ use dunlin_query::{
     HitMode, PartialResult, ReadStrategy, RequestKind, SearchPlan, SearchRequest, SearchResult,
     SegmentContext, TrackTotalHits,
 };
-use dunlin_scheduler::{InlineSlot, Lane, SearchClass, Ticket};
+use dunlin_scheduler::{InlineSlot, SearchClass, Ticket};
 use dunlin_schema::FieldKinds;
-use futures::{FutureExt, StreamExt, stream};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::Xxh3;
@@ -39,13 +40,6 @@ use crate::reading::{MAX_ROUND_BYTES, SegmentJob, SegmentReads};
 use crate::routing::compute_routing_key;
 use crate::units::mix_hashes;
 
-/// A segment that is expected to take longer runs on the CPU pool, where it cannot delay I/O.
-const MAX_INLINE_DURATION: Duration = Duration::from_millis(4);
-/// Once a search has run for `MAX_INLINE_DURATION`, a segment of this much goes to the pool too, where it gets
-/// all cores.
-const MIN_PARALLEL_DURATION: Duration = Duration::from_micros(250);
-/// A segment that exceeds its estimate this far, as one with few but large rows does, starts again on the pool.
-const MAX_INLINE_SEGMENT_DURATION: Duration = Duration::from_millis(20);
 /// An ordinary search that compiles, merges or finalizes for longer starts again as a heavy one.
 const MAX_INLINE_STEP_DURATION: Duration = Duration::from_millis(100);
 const MAX_UNRESERVED_RESULT_BYTES: usize = 64 << 10;
@@ -392,15 +386,6 @@ impl<'a> Execution<'a> {
         node.run_jobs(self, jobs, slot).await
     }
 
-    fn is_expensive(&self, work: &SegmentWork) -> bool {
-        let (used_time, measured_cost) = self.progress.lock().cost;
-        let duration = used_time.mul_f64((work.cost as f64 / measured_cost as f64).min(1e6));
-        duration > MAX_INLINE_DURATION
-            || duration > MIN_PARALLEL_DURATION
-                && used_time > MAX_INLINE_DURATION
-                && self.node.environment.get_core_count() > 1
-    }
-
     /// Returns `None` if `job` is done without being executed: it is ruled out, or its result was cached.
     fn prepare_work(&self, job: &SegmentJob) -> Result<Option<SegmentWork>> {
         self.node.isolation.check_result_size(self.ticket, self.request, 0)?;
@@ -433,54 +418,6 @@ impl<'a> Execution<'a> {
         self.node.metrics.result_cache_hits.inc();
         self.merge_result(result, Duration::ZERO)
     }
-
-    /// Returns `job` if it is blocked.
-    fn finish_job(
-        &self,
-        job: SegmentJob,
-        work: &SegmentWork,
-        outcome: Result<Option<PartialResult>>,
-        duration: Duration,
-        store_result: impl FnOnce(Arc<PartialResult>),
-    ) -> Result<Option<SegmentJob>> {
-        match outcome {
-            Ok(None) => return Ok(Some(job)),
-            Ok(Some(result)) => {
-                self.node.metrics.executed_segments.inc();
-                self.merge_result(&result, Duration::ZERO)?;
-                store_result(Arc::new(result));
-                let cost = &mut self.progress.lock().cost;
-                *cost = (cost.0 + duration, cost.1.saturating_add(work.cost));
-            }
-            Err(error) => self.record_failure(job.task_index, error)?,
-        }
-        Ok(None)
-    }
-
-    /// Returns `job` if it is blocked.
-    async fn run_expensive_job(&self, mut job: SegmentJob) -> Result<Option<SegmentJob>> {
-        let node = self.node;
-        let Some(work) = self.prepare_work(&job)? else { return Ok(None) };
-        let key = work.key;
-        // Identical searches wait here for the first one's result.
-        let guard = match self.results {
-            Some(results) => match results.get_value_or_guard_async(&key).await {
-                Ok(result) => return self.merge_cached_result(&result).map(|()| None),
-                Err(guard) => Some(guard),
-            },
-            None => None,
-        };
-        let slot = self.ticket.acquire_slot(Lane::Pool).await;
-        node.isolation.check_result_size(self.ticket, self.request, 0)?;
-        let reads = node.reads.clone();
-        let run_job = move || {
-            let outcome = work.search_segment(&reads, &mut job, None);
-            (job, work, outcome)
-        };
-        let (job, work, outcome) = self.ticket.run_pool_job(run_job).await?;
-        let store_result = |result| drop(guard.map(|guard| guard.insert(result)));
-        self.finish_job(job, &work, outcome, slot.get_elapsed_time(), store_result)
-    }
 }
 
 impl SegmentOperation for Execution<'_> {
@@ -491,41 +428,7 @@ impl SegmentOperation for Execution<'_> {
         jobs: Vec<SegmentJob>,
         slot: &mut InlineSlot<'_>,
     ) -> Result<Vec<SegmentJob>> {
-        let node = self.node;
-        let (mut blocked, mut expensive) = (Vec::new(), Vec::new());
-        for mut job in jobs {
-            slot.acquire().await;
-            let Some(work) = self.prepare_work(&job)? else { continue };
-            if job.is_blocked() {
-                blocked.push(job);
-            } else if self.is_expensive(&work) {
-                expensive.push(job);
-            } else {
-                let start_time = node.environment.get_monotonic_time();
-                let max_duration = limit_inline_duration(self.ticket, MAX_INLINE_SEGMENT_DURATION);
-                let outcome = work.search_segment(&node.reads, &mut job, max_duration);
-                let duration = node.environment.get_monotonic_time() - start_time;
-                if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Preempted) {
-                    self.progress.lock().cost.0 += duration;
-                    expensive.push(job);
-                    continue;
-                }
-                let store_result = |result| {
-                    self.results.iter().for_each(|cache| cache.insert(work.key, Arc::clone(&result)))
-                };
-                blocked.extend(self.finish_job(job, &work, outcome, duration, store_result)?);
-            }
-        }
-        if !expensive.is_empty() {
-            slot.release();
-            let mut outcomes = stream::iter(expensive)
-                .map(|job| self.run_expensive_job(job))
-                .buffer_unordered(node.environment.get_core_count());
-            while let Some(outcome) = outcomes.next().await {
-                blocked.extend(outcome?);
-            }
-        }
-        Ok(blocked)
+        self.execute_jobs(jobs, slot).await
     }
 
     fn plan_round(&self, blocked: &mut Vec<SegmentJob>, round_count: u32, job_set: JobSet<'_>) -> RoundPlan {
