@@ -6,8 +6,9 @@ use dunlin_core::compression::{compress_bytes, decompress_bytes};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// A smaller value fits in one packet, and a larger one would occupy the I/O thread for over 10 ms.
-const COMPRESSED_LENGTHS: std::ops::Range<usize> = 1 << 10..4 << 20;
+/// A smaller value fits in one packet. A larger one is a full batch of a search that waits for several, and compressing
+/// takes longer than sending the saved bytes.
+const COMPRESSED_LENGTHS: std::ops::Range<usize> = 1 << 10..1 << 20;
 
 /// A value that is serialized with zstd, if its size is in `COMPRESSED_LENGTHS`. See `journal/fill-bytes.md`.
 #[derive(Debug)]

@@ -46,6 +46,8 @@ pub struct SearcherConfig {
     /// A fetch that lacks this much of a recent segment gets the rows from the shard's owner instead. A request costs
     /// about as much as loading the default. See `journal/owner-fetches.md`.
     pub min_owner_fetch_bytes: u64,
+    /// The share of the memory cache for whole segments of the last hour, loaded before a fetch needs them.
+    pub warm_cache_percent: u64,
 }
 
 impl SearcherConfig {
@@ -80,6 +82,7 @@ impl Default for SearcherConfig {
             min_leased_check_rate: 1.0,
             view_lease: dunlin_core::limits::VIEW_LEASE,
             min_owner_fetch_bytes: 128 << 10,
+            warm_cache_percent: 60,
         }
     }
 }

@@ -19,6 +19,7 @@ mod api;
 mod client;
 mod compression;
 mod config;
+mod demand;
 mod departures;
 mod dispatch;
 mod fan_out;
@@ -53,6 +54,7 @@ mod shard_kinds;
 mod tasks;
 mod topology;
 mod units;
+mod warming;
 mod working_set;
 
 pub use api::*;

@@ -14,6 +14,7 @@ use dunlin_views::ViewCache;
 use tokio::sync::Semaphore;
 
 use crate::SearcherConfig;
+use crate::demand::SegmentDemands;
 use crate::fan_out::FanOut;
 use crate::load_meter::LoadMeter;
 use crate::metrics::SearchMetrics;
@@ -50,6 +51,7 @@ pub(crate) struct SearcherNode {
     /// By index and tenant, so that one tenant's overload makes no other wait.
     pub fan_outs: BoundedCache<(IndexUuid, u64), Arc<FanOut>>,
     pub load_meter: LoadMeter,
+    pub demands: SegmentDemands,
     pub points_in_time: PointsInTime,
     /// Changes only under the lock of `points_in_time`.
     pub ended_points_in_time: BoundedCache<u64, EndCause>,

@@ -11,7 +11,7 @@ use dunlin_views::Snapshot;
 
 use crate::messages::SegmentTask;
 use crate::topology::Topology;
-use crate::units::{PlacementRules, compute_fetch_placement, compute_shard_unit};
+use crate::units::{PlacementRules, compute_shard_unit};
 
 pub(crate) struct Placement<'a> {
     rules: PlacementRules<'a>,
@@ -91,13 +91,7 @@ impl<'a> Placement<'a> {
     /// Returns `task` as it is placed for fetches.
     pub(crate) fn place_fetch(&self, task: &SegmentTask) -> SegmentTask {
         let mut task = task.clone();
-        if task.placement.is_fetched_elsewhere {
-            task.placement = compute_fetch_placement(
-                self.rules.config,
-                self.indexes[task.index as usize].uuid,
-                &task.entry.summary,
-            );
-        }
+        task.placement.unit = task.placement.fetch_unit.take().unwrap_or(task.placement.unit);
         task
     }
 

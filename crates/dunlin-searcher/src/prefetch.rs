@@ -39,7 +39,7 @@ pub(crate) fn prefetch_announced_segments(execution: &Execution<'_>, placement: 
         if trial_count >= TRIAL_COUNT {
             continue;
         }
-        if !task.placement.is_fetched_elsewhere {
+        if task.placement.fetch_unit.is_none() {
             load_whole_segment(node, task);
             continue;
         }
@@ -66,7 +66,7 @@ pub(crate) fn create_announcement_handler(node: &Arc<SearcherNode>) -> Announcem
             && node.peers.topology.get_topology().is_serving(unit, node.local_member.id)
             && node.prefetch_counts.get(&summary.id).is_none()
         {
-            let placement = SegmentPlacement { unit, is_fetched_elsewhere: false };
+            let placement = SegmentPlacement { unit, fetch_unit: None };
             load_whole_segment(
                 &node,
                 &SegmentTask { index: 0, entry: entry.clone(), placement, skips_hits: false },

@@ -24,7 +24,7 @@ const TRANSFERRED_BYTES_PER_CPU_SECOND: f64 = 70e6;
 /// Bounds what a new replica loads before it serves, as a share of the cache.
 const CACHE_SHARE_DIVISOR: u64 = 2;
 /// Searches on both nodes wait behind at most one such batch.
-const SURGE_BATCH_BYTES: u64 = 512 << 10;
+const SURGE_BATCH_BYTES: u64 = 2 << 20;
 const STANDBY_LOAD_INTERVAL: Duration = Duration::from_secs(4);
 /// A smaller recent segment is soon merged away, so a standby does not load it.
 const MIN_STANDBY_SEGMENT_BYTES: u64 = 1 << 20;

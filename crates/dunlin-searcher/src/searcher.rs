@@ -15,7 +15,7 @@ use dunlin_scheduler::{Isolation, Scheduler};
 use dunlin_store::Store;
 use dunlin_views::ViewCache;
 
-use crate::fill::{ChunkLoader, FillCause, FillRequest};
+use crate::fill::{ChunkLoader, FillRequest};
 use crate::load_meter::LoadMeter;
 use crate::messages::*;
 use crate::metrics::SearchMetrics;
@@ -26,6 +26,7 @@ use crate::reading::SegmentReads;
 use crate::replicas::LocalReplicas;
 use crate::running::SearchTasks;
 use crate::tasks::TasksRequest;
+use crate::warming::WarmRequest;
 use crate::{SearchClient, SearcherConfig, SearcherStatus};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -76,12 +77,11 @@ impl SearcherNode {
             node.serve_fetch_request(request).await
         });
         self.register_handler(server, |node, request: FillRequest| async move {
-            node.reads
-                .loader
-                .metrics
-                .transferred_bytes
-                .inc_by(request.reads.iter().map(|read| u64::from(read.chunk.length)).sum());
-            Ok(node.reads.loader.load_chunks(&request.reads, FillCause::Child).await.into())
+            Ok(node.reads.loader.serve_fill_request(&request).await.into())
+        });
+        self.register_handler(server, |node, request: WarmRequest| async move {
+            node.serve_warm_request(request);
+            Ok(())
         });
         self.register_handler(server, |node, request: ShardSearchRequest| async move {
             node.serve_shard_search(&request).await
@@ -184,7 +184,7 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
 pub struct Searcher {
     node: Arc<SearcherNode>,
     client: SearchClient,
-    _tasks: [TaskGuard; 3],
+    _tasks: [TaskGuard; 4],
 }
 
 impl Searcher {
@@ -227,6 +227,7 @@ impl Searcher {
             background_loads: Arc::new(tokio::sync::Semaphore::new(16)),
             fan_outs: create_cache(1 << 20, |_| 128),
             load_meter: LoadMeter::default(),
+            demands: Default::default(),
             points_in_time: PointsInTime::default(),
             ended_points_in_time: create_cache(1 << 20, |_| 0),
             is_draining: AtomicBool::new(false),
@@ -242,6 +243,7 @@ impl Searcher {
             environment.spawn_guarded_task(run_periodic_work(node.clone())),
             environment.spawn_guarded_task(LocalReplicas::run_tasks(node.clone())),
             environment.spawn_guarded_task(node.clone().run_copy_repairs()),
+            environment.spawn_guarded_task(node.clone().run_warming()),
         ];
         Self { _tasks, node, client }
     }

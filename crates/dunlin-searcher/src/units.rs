@@ -78,17 +78,8 @@ pub(crate) fn find_unit(table: &AssignmentTable, index: &IndexMetadata, shard: S
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SegmentPlacement {
     pub unit: UnitKey,
-    /// Whether the rows of its hits are fetched from [`compute_fetch_placement`].
-    pub is_fetched_elsewhere: bool,
-}
-
-pub(crate) fn compute_fetch_placement(
-    config: &SearcherConfig,
-    index: IndexUuid,
-    summary: &SegmentSummary,
-) -> SegmentPlacement {
-    let unit = compute_slot(index, summary, config.partition_rows / FETCH_ROW_DIVISOR);
-    SegmentPlacement { unit, is_fetched_elsewhere: false }
+    /// The slot from which the rows of its hits are fetched, unless that is `unit`.
+    pub fetch_unit: Option<UnitKey>,
 }
 
 #[derive(Clone, Copy)]
@@ -131,13 +122,18 @@ impl PlacementRules<'_> {
         };
         move |summary| {
             let is_large = summary.row_count >= config.min_distributed_segment_rows;
+            let compute_fetch_unit =
+                || compute_slot(uuid, summary, config.partition_rows / FETCH_ROW_DIVISOR);
             if is_large && summary.time_range.end < unit_start {
                 return SegmentPlacement {
                     unit: compute_slot(uuid, summary, config.partition_rows),
-                    is_fetched_elsewhere: summary.time_range.end >= recent_start,
+                    fetch_unit: (summary.time_range.end >= recent_start).then(compute_fetch_unit),
                 };
             }
-            SegmentPlacement { unit, is_fetched_elsewhere: is_large && row_count > max_local_rows }
+            SegmentPlacement {
+                unit,
+                fetch_unit: (is_large && row_count > max_local_rows).then(compute_fetch_unit),
+            }
         }
     }
 }
@@ -209,7 +205,7 @@ mod tests {
                 placements.iter().filter(|placement| placement.unit == shard_unit).count(),
                 expected_count
             );
-            assert_eq!(placements[0].is_fetched_elsewhere, is_fetched_elsewhere);
+            assert_eq!(placements[0].fetch_unit.is_some(), is_fetched_elsewhere);
             assert_eq!(placements[..60], place_segments(60, row_count));
         }
     }

@@ -58,6 +58,8 @@ pub(crate) enum StoreAccess {
     Forwarded,
     /// The search has already waited in vain for the object's prefix.
     Skipped,
+    /// No search waits for the load, so it spares the owner.
+    Preferred,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -83,6 +85,8 @@ impl ChunkRead {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FillRequest {
     pub reads: Vec<ChunkRead>,
+    /// The receiver loads nothing, so it need not be above the sender in the fill tree.
+    pub is_memory_only: bool,
 }
 
 // One result for each chunk, in order.
@@ -121,6 +125,7 @@ pub(crate) enum FillCause {
     RepeatedFetch,
     /// A child in the fill tree has asked for them.
     Child,
+    Warming,
 }
 
 impl SegmentSource {
@@ -143,6 +148,7 @@ impl SegmentSource {
             "standby",
             "repeated_fetch",
             "child",
+            "warming",
         ][cause as usize];
         let unit = if self.placement.unit.is_shard_unit() { "shard" } else { "range_or_slot" };
         let age = self.get_age_class();
@@ -235,6 +241,19 @@ impl ChunkLoader {
         cause: FillCause,
     ) -> Vec<Result<Bytes>> {
         self.load_chunks_until_stall(reads, cause, 0, None).await
+    }
+
+    pub(crate) async fn serve_fill_request(self: &Arc<Self>, request: &FillRequest) -> Vec<Result<Bytes>> {
+        let get_from_memory = |read: &ChunkRead| {
+            let bytes = self.cache.get_from_memory(read.source.segment, read.chunk);
+            bytes.ok_or_else(|| format_error!(Unavailable, "the chunk is not in memory"))
+        };
+        let results = match request.is_memory_only {
+            true => request.reads.iter().map(get_from_memory).collect(),
+            false => self.load_chunks(&request.reads, FillCause::Child).await,
+        };
+        self.metrics.transferred_bytes.inc_by(results.iter().flatten().map(|bytes| bytes.len() as u64).sum());
+        results
     }
 
     /// The id of the search that started the most running loads of `reads`.
@@ -337,7 +356,7 @@ impl ChunkLoader {
             self.cache.get_from_memory(load.source.segment, load.chunk);
         }
         // A fresh segment is merged away within seconds, and its owner has it until then.
-        if load.source.location != SegmentLocation::Fresh {
+        if load.source.location != SegmentLocation::Fresh && load.store_access != StoreAccess::Preferred {
             self.cache.insert_on_disk(load.source.segment, load.chunk.offset, bytes.clone());
         }
         self.complete_load(load, Ok(bytes));
@@ -348,7 +367,8 @@ impl ChunkLoader {
     async fn run_loads(self: Arc<Self>, loads: Vec<ChunkRead>) {
         let sources: &[_] = match loads[0].source.location {
             SegmentLocation::Fresh => &[Source::Parent, Source::Owner],
-            SegmentLocation::Committed { .. } => &[Source::Parent, Source::Owner, Source::Store],
+            _ if loads[0].store_access == StoreAccess::Preferred => &[Source::Parent, Source::Store],
+            _ => &[Source::Home, Source::Parent, Source::Owner, Source::Store],
         };
         let load_from_disk = async |load: ChunkRead| {
             let Some(bytes) = self.read_from_disk(&load).await else { return Some(load) };
@@ -358,9 +378,10 @@ impl ChunkLoader {
         };
         let loads: Vec<_> =
             join_all(loads.into_iter().map(load_from_disk)).await.into_iter().flatten().collect();
+        let window = Semaphore::new(sources::WINDOW_BYTES);
         let failed_loads = tokio::select! {
             biased;
-            failed_loads = self.load_from_sources(sources, loads.clone()) => failed_loads,
+            failed_loads = self.load_from_sources(sources, loads.clone(), &window) => failed_loads,
             () = self.remove_abandoned_loads(&loads) => return,
         };
         for (load, error) in failed_loads {

@@ -13,12 +13,20 @@ use dunlin_core::{Error, ErrorKind, HashSet, format_error};
 use dunlin_protocol::ReadChunksRequest;
 use futures::future::{BoxFuture, Either, join_all, select};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::store::{FULL_READ_BYTES, Hedge};
 use super::{ChunkLoader, ChunkRead, FillRequest, StoreAccess, TOP_LEVEL, split_reads};
 
 /// Bounds the time for which one response occupies the I/O thread of either side.
 const MAX_BATCH_BYTES: u64 = 1 << 20;
+/// What one round has requested from other nodes at a time, so that a small round never queues behind all of a large one.
+pub(super) const WINDOW_BYTES: usize = 4 << 20;
+/// A batch leaves the window after this time, since its source may be waiting for the store.
+const MAX_WINDOW_DURATION: Duration = Duration::from_millis(50);
+/// A home answers from memory. The timeout grows with the batch, since a small one costs little to ask for again.
+const MIN_HOME_TIMEOUT: Duration = Duration::from_millis(15);
+const HOME_TIMEOUT_PER_KIB: Duration = Duration::from_micros(60);
 /// The next source is asked too if an owner has not answered after this time.
 const OWNER_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -28,6 +36,8 @@ const PEER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Source {
+    /// The memory of a searcher that serves the segment's fetches.
+    Home,
     /// This node's parent in the fill tree, which walks its own sources.
     Parent,
     Owner,
@@ -48,6 +58,7 @@ impl ChunkLoader {
         &'a self,
         sources: &'a [Source],
         loads: Vec<ChunkRead>,
+        window: &'a Semaphore,
     ) -> BoxFuture<'a, FailedLoads> {
         Box::pin(async move {
             let (source, next_sources) = match sources {
@@ -64,6 +75,7 @@ impl ChunkLoader {
             let (mut loads_by_node, mut skipped) = (BTreeMap::new(), Vec::new());
             for load in loads {
                 let member = match source {
+                    Source::Home => tree.find_home(&load.source),
                     Source::Parent => tree
                         .find_position(&load.source)
                         .filter(|position| position.level <= load.level)
@@ -80,11 +92,11 @@ impl ChunkLoader {
             let mut batches = Vec::new();
             for (member, loads) in loads_by_node.values() {
                 for batch in split_reads(loads, MAX_BATCH_BYTES) {
-                    batches.push(self.load_batch(source, member, next_sources, batch));
+                    batches.push(self.load_batch(source, member, next_sources, batch, window));
                 }
             }
             let (batches, skipped) =
-                futures::join!(join_all(batches), self.load_from_sources(next_sources, skipped));
+                futures::join!(join_all(batches), self.load_from_sources(next_sources, skipped, window));
             batches.into_iter().flatten().chain(skipped).collect()
         })
     }
@@ -96,10 +108,27 @@ impl ChunkLoader {
         member: &Arc<Member>,
         next_sources: &[Source],
         batch: &[ChunkRead],
+        window: &Semaphore,
     ) -> FailedLoads {
-        let mut attempt = pin!(match source {
-            Source::Parent => Either::Left(self.load_from_parent(member, batch)),
-            _ => Either::Right(self.load_from_owner(member, batch)),
+        let environment = &self.peers.environment;
+        let byte_count = batch.iter().map(|load| load.chunk.length as usize).sum::<usize>();
+        let permits = window.acquire_many(byte_count.min(WINDOW_BYTES) as u32).await;
+        let mut call = pin!(async {
+            match source {
+                Source::Home => {
+                    let call = self.load_from_searcher(member, batch, true);
+                    let timeout = MIN_HOME_TIMEOUT + HOME_TIMEOUT_PER_KIB * (byte_count >> 10) as u32;
+                    let failed = environment.run_with_timeout(timeout, call).await;
+                    failed.unwrap_or_else(|| fail_loads(batch, "the home searcher does not answer"))
+                }
+                Source::Parent => self.load_from_searcher(member, batch, false).await,
+                _ => self.load_from_owner(member, batch).await,
+            }
+        });
+        let mut attempt = pin!(async {
+            let failed = environment.run_with_timeout(MAX_WINDOW_DURATION, &mut call).await;
+            drop(permits);
+            if let Some(failed) = failed { failed } else { call.await }
         });
         // A parent that answers probes is late because of its own sources, which a hedge would load further.
         let is_hedged = async {
@@ -110,12 +139,12 @@ impl ChunkLoader {
             biased;
             failed = &mut attempt => return match next_sources {
                 [] => failed,
-                _ => self.load_from_sources(next_sources, failed.into_iter().map(|(load, _)| load).collect()).await,
+                _ => self.load_from_sources(next_sources, failed.into_iter().map(|(load, _)| load).collect(), window).await,
             },
             true = is_hedged, if next_sources == [Source::Store] => {}
         }
         let (attempt_failures, mut hedge_failures) =
-            match select(attempt, self.load_from_sources(next_sources, batch.to_vec())).await {
+            match select(attempt, self.load_from_sources(next_sources, batch.to_vec(), window)).await {
                 Either::Left((failed, _)) | Either::Right((failed, _)) if failed.is_empty() => return failed,
                 Either::Left((failed, hedge)) => (failed, hedge.await),
                 Either::Right((failed, attempt)) => (attempt.await, failed),
@@ -159,7 +188,7 @@ impl ChunkLoader {
     async fn load_from_peer(&self, peer: &Arc<Member>, batch: &[ChunkRead]) -> Vec<ChunkRead> {
         let forward =
             |load: &ChunkRead| ChunkRead { level: TOP_LEVEL, store_access: StoreAccess::Forwarded, ..*load };
-        let request = FillRequest { reads: batch.iter().map(forward).collect() };
+        let request = FillRequest { reads: batch.iter().map(forward).collect(), is_memory_only: false };
         let mut remaining = batch.to_vec();
         if let Some(response) = self.peers.call_unless_unresponsive(peer, &request).await {
             self.metrics.peer_bytes.inc_by(response.received_bytes);
@@ -173,11 +202,16 @@ impl ChunkLoader {
         remaining
     }
 
-    async fn load_from_parent(&self, parent: &Arc<Member>, batch: &[ChunkRead]) -> FailedLoads {
-        let results =
-            self.peers.call_unless_unresponsive(parent, &FillRequest { reads: batch.to_vec() }).await;
+    async fn load_from_searcher(
+        &self,
+        member: &Arc<Member>,
+        batch: &[ChunkRead],
+        is_memory_only: bool,
+    ) -> FailedLoads {
+        let request = FillRequest { reads: batch.to_vec(), is_memory_only };
+        let results = self.peers.call_unless_unresponsive(member, &request).await;
         let Some(results) = results.filter(|results| results.value.len() == batch.len()) else {
-            return fail_loads(batch, "the parent searcher does not answer");
+            return fail_loads(batch, "the searcher that caches it does not answer");
         };
         self.metrics.peer_bytes.inc_by(results.received_bytes);
         let mut failed = Vec::new();

@@ -9,7 +9,7 @@ use dunlin_store::{ReadOptions, ReadPriority};
 use futures::future::join_all;
 
 use super::sources::FailedLoads;
-use super::{ChunkLoader, ChunkRead};
+use super::{ChunkLoader, ChunkRead, StoreAccess};
 
 /// Chunks at most this far apart are read with one request. The gap takes 1.3 ms at 100 MB/s.
 const MAX_GAP_BYTES: u64 = 128 << 10;
@@ -117,8 +117,9 @@ impl ChunkLoader {
         let StoredChunk { load: first, object, offset: start } = chunks[0];
         let end = get_range_end(chunks);
         let key = format_data_key(first.source.segment.shard, object.epoch, object.number);
-        let priority = if first.source.is_recent { ReadPriority::High } else { ReadPriority::Normal };
-        self.metrics.recent_store_reads.inc_by(first.source.is_recent.into());
+        let is_urgent = first.source.is_recent && first.store_access != StoreAccess::Preferred;
+        let priority = if is_urgent { ReadPriority::High } else { ReadPriority::Normal };
+        self.metrics.recent_store_reads.inc_by(is_urgent.into());
         let options = ReadOptions { priority, is_duplicated };
         let range =
             self.store.get_data_range(&key, object.number, start..end, options).await.map_err(|error| {

@@ -10,3 +10,4 @@ mod placement;
 mod points_in_time;
 mod structure;
 mod surge;
+mod warming;

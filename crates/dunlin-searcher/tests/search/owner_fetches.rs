@@ -6,8 +6,8 @@ use crate::cluster::*;
 
 #[tokio::test(start_paused = true)]
 async fn row_group_is_loaded_only_after_its_fetches_have_repeated() {
-    let (mut cluster, index) =
-        (TestCluster::start(1, SearcherConfig::default()).await, create_index(1, &[1]));
+    let config = SearcherConfig { warm_cache_percent: 0, ..SearcherConfig::default() };
+    let (mut cluster, index) = (TestCluster::start(1, config).await, create_index(1, &[1]));
     cluster.add_segment(&index, 1, 25_000, Residence::OwnerAndStore).await;
     let mut counts = Vec::new();
     for _ in 0..18 {

@@ -1,0 +1,51 @@
+//! How much each recent segment is searched, as its roots and its home know it. `warming` acts on it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use dunlin_core::{HashMap, MonotonicTime, SegmentId};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::messages::SegmentTask;
+
+/// Demand decays with this time constant. A root forgets a segment that it has not searched for this long.
+pub(crate) const DEMAND_WINDOW: Duration = Duration::from_secs(60);
+
+/// Searches per byte that they covered, which is proportional to the fetches from each row group.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Demand {
+    pub value: f32,
+    pub update_time: MonotonicTime,
+}
+
+impl Demand {
+    pub(crate) fn get_value(&self, now: MonotonicTime) -> f32 {
+        self.value * (-(now - self.update_time).div_duration_f32(DEMAND_WINDOW)).exp()
+    }
+}
+
+/// On a root.
+pub(crate) struct SearchedSegment {
+    /// As it is placed for fetches.
+    pub task: SegmentTask,
+    pub demand: Demand,
+    pub search_count: u32,
+    /// The time of the last report, and a hash of its receivers.
+    pub last_report: Option<(MonotonicTime, u64)>,
+}
+
+/// On a home.
+pub(crate) struct HomeSegment {
+    pub task: SegmentTask,
+    pub demand: Demand,
+    pub load_time: Option<MonotonicTime>,
+}
+
+#[derive(Default)]
+pub(crate) struct SegmentDemands {
+    pub searched: Mutex<HashMap<SegmentId, SearchedSegment>>,
+    pub search_recorded: Notify,
+    pub home: Mutex<BTreeMap<SegmentId, HomeSegment>>,
+    pub report_received: Notify,
+}

@@ -1,0 +1,243 @@
+//! Keeps one whole copy of the last hour's searched segments in the tier's memory. See `journal/cache-warming.md`.
+//!
+//! A segment's home is the unit that serves its fetches. Roots tell homes which segments their searches for hits cover,
+//! and each home loads those with the most demand per byte. Fetches then find every row group, and other searchers
+//! get columns from the home instead of the owner or the store.
+//!
+//! Invariants: no search waits for a warming read of the store. Demand counts searches, never their delay. A home loads
+//! at most `warm_cache_percent` of its cache, and each side tracks at most `MAX_SEGMENT_COUNT` segments.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dunlin_core::{HashMap, MonotonicTime, Timestamp};
+use dunlin_protocol::{SegmentLocation, declare_rpc};
+use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use crate::config::RECENT_SPAN;
+use crate::demand::{DEMAND_WINDOW, Demand, HomeSegment, SearchedSegment};
+use crate::fill::{ChunkRead, FillCause, SegmentSource, StoreAccess, split_reads};
+use crate::messages::SegmentTask;
+use crate::node::SearcherNode;
+use crate::peers::Reply;
+use crate::placement::Placement;
+use crate::reading::SegmentJob;
+use crate::units::mix_hashes;
+
+const MAX_SEGMENT_COUNT: usize = 30_000;
+const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+/// A root reports a segment to the same searchers at most this often.
+const REPORT_INTERVAL: Duration = Duration::from_secs(20);
+/// A home forgets a segment that no root has reported for this long.
+const HOME_RETENTION: Duration = Duration::from_secs(180);
+/// One search is no evidence of another.
+const MIN_SEARCH_COUNT: u32 = 2;
+/// A loaded segment keeps its share of the cache unless another has this many times its demand.
+const LOADED_DEMAND_FACTOR: f32 = 4.0;
+/// A smaller segment is read from its owner, and not before `MIN_SMALL_SEGMENT_AGE`, since most are soon merged away.
+const MIN_LARGE_SEGMENT_BYTES: u64 = 1 << 20;
+const MIN_SMALL_SEGMENT_AGE: Timestamp = 60_000_000_000;
+/// One read of the store.
+const BATCH_BYTES: u64 = 3 << 20;
+/// About 120 MB/s at the store's latency.
+const PENDING_KIB_PER_CORE: usize = 24 << 10;
+const PENDING_SEGMENTS_PER_CORE: usize = 8;
+/// A batch holds its permits at least this long, which limits the rate when its source is fast.
+const MIN_BATCH_DURATION: Duration = Duration::from_millis(150);
+/// No batch starts while searches wait longer than this for a core.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WarmRequest {
+    segments: Vec<(SegmentTask, f32)>,
+}
+
+declare_rpc!(341, WarmRequest => Reply<()>);
+
+impl SearcherNode {
+    /// Counts a search for hits that covers the tasks of `placement`.
+    pub(crate) fn record_demand(&self, placement: &Placement<'_>) {
+        if self.config.warm_cache_percent == 0 {
+            return;
+        }
+        let (now, wall_time) = (self.environment.get_monotonic_time(), self.environment.get_wall_time());
+        let tasks = placement.tasks.iter().filter(|task| {
+            let summary = &task.entry.summary;
+            let age = wall_time.saturating_sub(summary.time_range.end);
+            task.entry.location != SegmentLocation::Fresh
+                && age <= RECENT_SPAN
+                && (summary.byte_count >= MIN_LARGE_SEGMENT_BYTES || age >= MIN_SMALL_SEGMENT_AGE)
+        });
+        let byte_count: u64 = tasks.clone().map(|task| task.entry.summary.byte_count).sum();
+        let mut searched = self.demands.searched.lock();
+        for task in tasks {
+            if searched.len() >= MAX_SEGMENT_COUNT && !searched.contains_key(&task.entry.summary.id) {
+                continue;
+            }
+            let segment = searched.entry(task.entry.summary.id).or_insert_with(|| SearchedSegment {
+                task: task.clone(),
+                demand: Demand::default(),
+                search_count: 0,
+                last_report: None,
+            });
+            segment.task = placement.place_fetch(task);
+            let value = segment.demand.get_value(now) + 1.0 / byte_count.max(1) as f32;
+            segment.demand = Demand { value, update_time: now };
+            segment.search_count = segment.search_count.saturating_add(1);
+        }
+        self.demands.search_recorded.notify_one();
+    }
+
+    pub(crate) fn serve_warm_request(&self, request: WarmRequest) {
+        let (now, mut home) = (self.environment.get_monotonic_time(), self.demands.home.lock());
+        for (task, value) in request.segments {
+            let previous = home.remove(&task.entry.summary.id);
+            let (demand, load_time) = previous.map(|old| (old.demand, old.load_time)).unwrap_or_default();
+            let demand = Demand { value: demand.get_value(now).max(value), update_time: now };
+            if home.len() < MAX_SEGMENT_COUNT {
+                home.insert(task.entry.summary.id, HomeSegment { task, demand, load_time });
+            }
+        }
+        self.demands.report_received.notify_one();
+    }
+
+    /// Runs until it is dropped.
+    pub(crate) async fn run_warming(self: Arc<Self>) {
+        futures::join!(self.send_demand_reports(), self.load_home_segments());
+    }
+
+    async fn send_demand_reports(&self) {
+        loop {
+            self.demands.search_recorded.notified().await;
+            let (now, topology) = (self.environment.get_monotonic_time(), self.peers.topology.get_topology());
+            let (mut requests, mut homes) = (BTreeMap::new(), HashMap::default());
+            self.demands.searched.lock().retain(|_, segment| {
+                let unit = segment.task.placement.unit;
+                let members = homes.entry(unit).or_insert_with(|| topology.list_serving_replicas(unit));
+                let member_hash = members.iter().fold(0, |hash, member| mix_hashes(hash, member.id.0));
+                let is_due = segment.last_report.is_none_or(|(time, hash)| {
+                    hash != member_hash || segment.demand.update_time - time >= REPORT_INTERVAL
+                });
+                if is_due && segment.search_count >= MIN_SEARCH_COUNT {
+                    segment.last_report = Some((now, member_hash));
+                    for &member in &*members {
+                        let (_, request) = requests
+                            .entry(member.id)
+                            .or_insert((member, WarmRequest { segments: Vec::new() }));
+                        request.segments.push((segment.task.clone(), segment.demand.get_value(now)));
+                    }
+                }
+                now - segment.demand.update_time < DEMAND_WINDOW
+            });
+            let calls: Vec<_> = (requests.into_values())
+                .map(|(member, request)| async move {
+                    match self.peers.is_local(member) {
+                        true => self.serve_warm_request(request),
+                        false => _ = self.peers.call_unless_unresponsive(member, &request).await,
+                    }
+                })
+                .collect();
+            futures::join!(join_all(calls), self.environment.sleep(ROUND_INTERVAL));
+        }
+    }
+
+    /// The segments that fit in this node's share and are not loaded, with the highest demand last. A segment that is
+    /// still reported is checked for evicted chunks after `DEMAND_WINDOW`.
+    fn list_due_segments(&self) -> Vec<SegmentTask> {
+        let (now, topology) = (self.environment.get_monotonic_time(), self.peers.topology.get_topology());
+        let (mut home, mut served_units) = (self.demands.home.lock(), HashMap::default());
+        home.retain(|_, segment| {
+            let unit = segment.task.placement.unit;
+            let idle_duration = now - segment.demand.update_time;
+            // The root may have learned of a change before this node.
+            idle_duration < 4 * ROUND_INTERVAL
+                || idle_duration < HOME_RETENTION
+                    && *served_units
+                        .entry(unit)
+                        .or_insert_with(|| topology.is_serving(unit, self.local_member.id))
+        });
+        let compute_priority = |segment: &HomeSegment| {
+            segment.demand.get_value(now) * segment.load_time.map_or(1.0, |_| LOADED_DEMAND_FACTOR)
+        };
+        let mut segments: Vec<_> =
+            home.values().map(|segment| (compute_priority(segment), segment)).collect();
+        segments.sort_by(|first, second| second.0.total_cmp(&first.0));
+        let mut free_bytes =
+            self.reads.loader.cache.get_memory_capacity() / 100 * self.config.warm_cache_percent;
+        segments.retain(|(_, segment)| {
+            let remainder = free_bytes.checked_sub(segment.task.entry.summary.byte_count);
+            free_bytes = remainder.unwrap_or(free_bytes);
+            remainder.is_some()
+                && segment.load_time.is_none_or(|time| segment.demand.update_time - time >= DEMAND_WINDOW)
+        });
+        segments.into_iter().rev().map(|(_, segment)| segment.task.clone()).collect()
+    }
+
+    async fn load_home_segments(&self) {
+        let core_count = self.environment.get_core_count();
+        let pending_kib = Semaphore::new(PENDING_KIB_PER_CORE * core_count);
+        let (mut loads, mut due_tasks, mut plan_time) =
+            (FuturesUnordered::new(), Vec::new(), MonotonicTime::default());
+        loop {
+            let wait_for_report = async move {
+                self.environment.sleep_until(plan_time + ROUND_INTERVAL).await;
+                self.demands.report_received.notified().await;
+            };
+            tokio::select! {
+                biased;
+                () = wait_for_report => {
+                    (due_tasks, plan_time) = (self.list_due_segments(), self.environment.get_monotonic_time());
+                }
+                Some(_) = loads.next() => {}
+            }
+            while loads.len() < PENDING_SEGMENTS_PER_CORE * core_count
+                && let Some(task) = due_tasks.pop()
+            {
+                if let Some(segment) = self.demands.home.lock().get_mut(&task.entry.summary.id) {
+                    segment.load_time = Some(self.environment.get_monotonic_time());
+                }
+                loads.push(self.warm_segment(task, &pending_kib));
+            }
+        }
+    }
+
+    /// A chunk that fails is loaded by the next search that needs it.
+    async fn warm_segment(&self, task: SegmentTask, pending_kib: &Semaphore) -> Option<()> {
+        let (loader, summary) = (&self.reads.loader, &task.entry.summary);
+        let source = SegmentJob::new(0, &task, self.environment.get_wall_time()).source;
+        let source = SegmentSource { is_in_large_scan: true, ..source };
+        let store_access = match summary.byte_count {
+            ..MIN_LARGE_SEGMENT_BYTES => StoreAccess::Allowed,
+            _ => StoreAccess::Preferred,
+        };
+        let wait_for_capacity = async || {
+            while self.scheduler.get_queue_delay() > MAX_QUEUE_DELAY || loader.is_store_saturated(&source) {
+                self.environment.sleep(self.environment.apply_jitter(MIN_BATCH_DURATION)).await;
+            }
+        };
+        wait_for_capacity().await;
+        let footer = loader.load_chunks(&[ChunkRead::new(source, summary.footer)], FillCause::Warming).await;
+        let reader = dunlin_segment::SegmentReader::open(summary, footer.into_iter().next()?.ok()?).ok()?;
+        let reads: Vec<_> = (reader.list_chunks().into_iter())
+            .filter(|chunk| loader.cache.get_from_memory(summary.id, *chunk).is_none())
+            .map(|chunk| ChunkRead { store_access, ..ChunkRead::new(source, chunk) })
+            .collect();
+        let load_batch = async |batch: &[ChunkRead]| {
+            let kib = batch.iter().map(|read| read.chunk.length as usize >> 10).sum::<usize>();
+            let _permits = pending_kib.acquire_many(kib.min(PENDING_KIB_PER_CORE) as u32).await;
+            wait_for_capacity().await;
+            let duration = MIN_BATCH_DURATION.mul_f64((kib << 10) as f64 / BATCH_BYTES as f64);
+            futures::join!(loader.load_chunks(batch, FillCause::Warming), self.environment.sleep(duration));
+        };
+        let mut batches = Vec::new();
+        for batch in split_reads(&reads, BATCH_BYTES) {
+            batches.push(load_batch(batch));
+        }
+        join_all(batches).await;
+        Some(())
+    }
+}
