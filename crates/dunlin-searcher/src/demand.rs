@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use dunlin_cluster::UnitKey;
 use dunlin_core::{HashMap, MonotonicTime, SegmentId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -48,4 +49,17 @@ pub(crate) struct SegmentDemands {
     pub search_recorded: Notify,
     pub home: Mutex<BTreeMap<SegmentId, HomeSegment>>,
     pub report_received: Notify,
+}
+
+impl SegmentDemands {
+    /// The bytes that this home has been asked to hold for each range and slot, whether or not they fit.
+    pub(crate) fn measure_units(&self) -> HashMap<UnitKey, u64> {
+        let mut units = HashMap::default();
+        for HomeSegment { task, .. } in self.home.lock().values() {
+            if !task.placement.unit.is_shard_unit() {
+                *units.entry(task.placement.unit).or_default() += task.entry.summary.byte_count;
+            }
+        }
+        units
+    }
 }

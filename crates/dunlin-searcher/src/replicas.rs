@@ -80,8 +80,11 @@ impl LocalReplicas {
             // New replicas cause transfers, which must not count as a load that calls for more.
             let transfer_time = Duration::from_secs_f64(byte_count as f64 / TRANSFERRED_BYTES_PER_CPU_SECOND);
             let mut loads = load_meter.take_loads(duration, cpu_time);
-            for (unit, byte_count) in reads.working_set.measure_units(now) {
-                loads.entry(unit).or_default().working_set_bytes = byte_count;
+            for (unit, byte_count) in
+                reads.working_set.measure_units(now).into_iter().chain(self.node.demands.measure_units())
+            {
+                let load = loads.entry(unit).or_default();
+                load.working_set_bytes = load.working_set_bytes.max(byte_count);
             }
             let report = ReplicaReport {
                 loads: loads.into_iter().collect(),

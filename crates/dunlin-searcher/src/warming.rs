@@ -185,7 +185,9 @@ impl SearcherNode {
         loop {
             let wait_for_report = async move {
                 self.environment.sleep_until(plan_time + ROUND_INTERVAL).await;
-                self.demands.report_received.notified().await;
+                // Without a report, the plan still removes expired segments.
+                let report = self.demands.report_received.notified();
+                self.environment.run_with_timeout(REPORT_INTERVAL, report).await;
             };
             tokio::select! {
                 biased;

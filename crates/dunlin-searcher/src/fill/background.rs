@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use super::{ChunkLoader, ChunkRead, FillCause, SegmentSource, split_reads};
 
-/// For all such loads of a node together. A one-core searcher is saturated at about 50 MB/s.
-const PACED_BYTES_PER_CORE_SECOND: f64 = 18e6;
-/// Searches on both nodes wait behind at most one such batch.
-const BATCH_BYTES: u64 = 192 << 10;
+/// For all such loads of a node together.
+const PACED_BYTES_PER_CORE_SECOND: f64 = 60e6;
+/// Searches on both nodes wait behind at most one such batch. It is too large to be compressed.
+const BATCH_BYTES: u64 = 1 << 20;
 /// A slot loads a recent segment of this size mostly for fetches.
 const MIN_FETCHED_SEGMENT_BYTES: u64 = 2 << 20;
 

@@ -25,8 +25,9 @@ const IMBALANCE_FACTOR: f32 = 1.3;
 const MIN_MOVE_GAIN: f32 = 0.1;
 /// The target of a move must end below this share of the source's pressure, so that noise does not move it back.
 const MAX_TARGET_PRESSURE_RATIO: f32 = 0.8;
-/// The replicas that may start to leave one searcher in one plan. Each makes that searcher send its working set.
-const MAX_MOVE_COUNT: u32 = 1;
+/// One replica may start to leave a searcher in each plan, which makes it send the working set. While its working sets
+/// exceed the limit, further ones may, up to this many bytes.
+const MAX_MOVED_BYTES_PER_CORE: f32 = 150e6;
 /// Scale-in stops the newest searchers first, and a rolling update the oldest. So those that joined at the same time as
 /// one that drains count as having this much more pressure.
 const MAX_DRAIN_PENALTY: f32 = 1.0;
@@ -47,7 +48,8 @@ struct SearcherLoad {
     penalty: f32,
     demand: Demand,
     replica_count: f32,
-    move_count: u32,
+    /// Of the replicas that have started to leave in this plan, if any has.
+    moved_bytes: Option<f32>,
 }
 
 pub(super) struct Capacity {
@@ -79,7 +81,7 @@ impl Capacity {
                 .map_or(0.0, |distance| MAX_DRAIN_PENALTY * (1.0 - distance as f32 / join_span as f32)),
             demand: Demand::default(),
             replica_count: 0.0,
-            move_count: 0,
+            moved_bytes: None,
         };
         let searchers: BTreeMap<_, _> = available.map(|member| (member.id, create_load(member))).collect();
         let core_count = searchers.values().map(|searcher| searcher.core_count).sum::<f32>().max(1.0);
@@ -174,7 +176,13 @@ impl Capacity {
 
     /// Returns the searcher that should take over a replica with `demand` from `source`, whose sum excludes it.
     pub fn plan_move(&mut self, source: NodeId, replicas: &[Replica], demand: Demand) -> Option<NodeId> {
-        let searcher = self.searchers.get(&source).filter(|searcher| searcher.move_count < MAX_MOVE_COUNT)?;
+        let searcher = self.searchers.get(&source)?;
+        if searcher.moved_bytes.is_some_and(|byte_count| {
+            byte_count + demand.bytes > MAX_MOVED_BYTES_PER_CORE * searcher.core_count
+                || searcher.demand.bytes + demand.bytes <= self.memory_limit_bytes
+        }) {
+            return None;
+        }
         let pressure = self.compute_pressure(searcher, demand);
         let gain = 1.0 - self.compute_pressure(searcher, Demand::default()) / pressure;
         // A searcher with very many small replicas has none that gains `MIN_MOVE_GAIN`.
@@ -188,7 +196,7 @@ impl Capacity {
         {
             return None;
         }
-        self.searchers.get_mut(&source)?.move_count += 1;
+        *self.searchers.get_mut(&source)?.moved_bytes.get_or_insert(0.0) += demand.bytes;
         Some(target)
     }
 }
