@@ -139,6 +139,11 @@ impl ByteCache {
         self.0.disk.as_ref().is_some_and(|disk| disk.insert_entry(segment, offset, bytes))
     }
 
+    /// Whether an insert that can wait should, so that the queue keeps room for those that cannot.
+    pub fn is_disk_backlogged(&self) -> bool {
+        self.0.disk.as_ref().is_some_and(|disk| disk.is_queue_half_full())
+    }
+
     /// Makes the disk tier evict `segment` before any that is not demoted, however often it is read.
     pub fn demote_segment(&self, segment: SegmentId) {
         if let Some(disk) = &self.0.disk {

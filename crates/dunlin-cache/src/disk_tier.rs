@@ -75,6 +75,10 @@ impl DiskTier {
         Self { environment, disk, capacity, queue_capacity, metrics, state: Mutex::default() }
     }
 
+    pub(crate) fn is_queue_half_full(&self) -> bool {
+        self.state.lock().queued_bytes > self.queue_capacity / 2
+    }
+
     pub(crate) fn contains_range(&self, segment: SegmentId, range: &Range<u64>) -> bool {
         self.state.lock().index.find_entry(segment, range).is_some()
     }

@@ -51,6 +51,9 @@ const CONGESTION_SLOWDOWN: u64 = 4;
 /// Larger ranges would delay other messages on the connection to a shard's previous owner.
 const MAX_PEER_READ_BYTES: u32 = 4 << 20;
 const PEER_READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// A merge slows down to this rate before a slow disk drops its output, which searchers would then read from the store.
+const MIN_MERGED_BYTES_PER_SECOND: f64 = 30e6;
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Store reads of a chunk that fails its checksum.
 const MAX_CHUNK_READ_COUNT: usize = 3;
 
@@ -288,7 +291,12 @@ impl SegmentStorage {
     }
 
     /// `bytes` are whole chunks.
-    pub(crate) fn cache_range(&self, segment: SegmentId, offset: u64, bytes: Bytes) {
+    pub(crate) async fn cache_range(&self, segment: SegmentId, offset: u64, bytes: Bytes) {
+        let max_delay = Duration::from_secs_f64(bytes.len() as f64 / MIN_MERGED_BYTES_PER_SECOND);
+        let deadline = self.environment.get_monotonic_time() + max_delay;
+        while self.cache.is_disk_backlogged() && self.environment.get_monotonic_time() < deadline {
+            self.environment.sleep(BACKLOG_POLL_INTERVAL).await;
+        }
         self.cache.insert_on_disk(segment, offset, bytes);
     }
 

@@ -152,7 +152,10 @@ impl ResidentSegments {
             }
         }
         let final_count = state.segments.len().saturating_sub(MAX_SPILL_COUNT);
-        while state.spill_queue.front().is_some_and(|(time, _)| *time <= now)
+        // At the limit a segment must leave even if the disk's queue drops it, so spilling starts earlier.
+        let is_nearly_full = || self.idle_bytes.get_bytes() > self.max_idle_bytes / 4 * 3;
+        while state.spill_queue.front().is_some_and(|(time, _)| *time <= now || is_nearly_full())
+            && !self.cache.is_disk_backlogged()
             && state.segments.len() > final_count
         {
             self.spill_oldest_segment(&mut state);

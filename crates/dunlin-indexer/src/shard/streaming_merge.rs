@@ -76,7 +76,7 @@ impl<'a> SplitUpload<'a> {
     /// Uploads every full part but the last, which must remain for the directory.
     async fn append_bytes(&mut self, segment: SegmentId, mut bytes: Bytes) -> Result<()> {
         let offset = self.part_count * PART_BYTES + self.count_pending_bytes();
-        self.shard.node.segments.cache_range(segment, offset, bytes.clone());
+        self.shard.node.segments.cache_range(segment, offset, bytes.clone()).await;
         while self.count_pending_bytes() + bytes.len() as u64 > PART_BYTES {
             self.pieces.push(bytes.split_to((PART_BYTES - self.count_pending_bytes()) as usize));
             self.upload_part().await?;
