@@ -10,4 +10,3 @@ mod placement;
 mod points_in_time;
 mod structure;
 mod surge;
-mod warming;

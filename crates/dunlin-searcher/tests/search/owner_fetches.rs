@@ -42,3 +42,49 @@ async fn fetch_that_the_owner_never_answers_loads_its_chunks() {
     assert_eq!(cluster.owner.lock().row_request_count, 1);
     assert!((500..1_000).contains(&duration.as_millis()), "{duration:?}");
 }
+
+/// Returns the cached bytes after `search_count` searches for the newest hits, and the bytes of all segments.
+async fn count_cached_bytes(config: SearcherConfig, search_count: usize) -> (u64, u64) {
+    let (mut cluster, index) = (TestCluster::start(3, config).await, create_index(1, &[1]));
+    for _ in 0..4 {
+        cluster.add_segment(&index, 1, 70_000, Residence::OwnerAndStore).await;
+    }
+    for _ in 0..search_count {
+        cluster.assert_search(&[&index]).await;
+    }
+    cluster.sleep_millis(5_000).await;
+    let segment_bytes = cluster.owner.lock().cached_segments.values().map(|bytes| bytes.len() as u64).sum();
+    (cluster.sum_statuses(|status| status.chunk_cache_memory_bytes), segment_bytes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn second_search_loads_one_whole_copy_if_it_fits() {
+    let (searched_bytes, segment_bytes) = count_cached_bytes(SearcherConfig::default(), 1).await;
+    assert!(searched_bytes < segment_bytes / 2, "{searched_bytes} of {segment_bytes}");
+    let (cached_bytes, _) = count_cached_bytes(SearcherConfig::default(), 2).await;
+    let expected_bytes = segment_bytes..segment_bytes * 21 / 20 + searched_bytes;
+    assert!(expected_bytes.contains(&cached_bytes), "{cached_bytes} is not in {expected_bytes:?}");
+    // 1% of the cache is less than a segment.
+    let config = SearcherConfig { warm_cache_percent: 1, ..SearcherConfig::default() };
+    assert_eq!(count_cached_bytes(config, 2).await.0, searched_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_replica_reads_from_homes_instead_of_the_store() {
+    let config = SearcherConfig { max_local_rows_per_core: 1_000, ..SearcherConfig::default() };
+    let (mut cluster, index) = (TestCluster::start(4, config).await, create_index(1, &[1]));
+    for _ in 0..4 {
+        cluster.add_segment(&index, 1, 70_000, Residence::StoreOnly).await;
+    }
+    cluster.assign_replicas(&index, [(0, dunlin_cluster::ReplicaState::Serving)]);
+    for _ in 0..2 {
+        cluster.assert_search(&[&index]).await;
+    }
+    cluster.sleep_millis(5_000).await;
+    let store_bytes = cluster.sum_statuses(|status| status.bytes_from_store);
+    for searcher_index in 1..4 {
+        cluster.assign_replicas(&index, [(searcher_index, dunlin_cluster::ReplicaState::Serving)]);
+        cluster.assert_search(&[&index]).await;
+    }
+    assert_eq!(cluster.sum_statuses(|status| status.bytes_from_store), store_bytes);
+}
