@@ -23,6 +23,7 @@ mod response;
 mod result;
 mod sort_mode;
 mod substrings;
+pub mod table;
 mod value;
 
 pub use binding::{BoundRequest, BoundSchema};

@@ -106,6 +106,7 @@ pub enum AggregationResult {
         value: Option<f64>,
         keys: Vec<BucketKey>,
     },
+    Table(crate::table::Table),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

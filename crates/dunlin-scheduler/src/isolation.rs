@@ -44,7 +44,8 @@ fn has_unbounded_result(request: &SearchRequest) -> bool {
 
 fn has_terms_aggregation(aggregations: &[Aggregation]) -> bool {
     aggregations.iter().any(|aggregation| {
-        matches!(aggregation.kind, AggregationKind::Terms(_)) || has_terms_aggregation(&aggregation.children)
+        matches!(aggregation.kind, AggregationKind::Terms(_) | AggregationKind::Table(_))
+            || has_terms_aggregation(&aggregation.children)
     })
 }
 

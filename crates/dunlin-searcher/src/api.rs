@@ -72,6 +72,8 @@ pub struct SearchOptions {
     pub hit_content: HitContent,
     /// The names and patterns for which the caller writes `fields` or highlights, which depend on a field's type.
     pub hit_field_patterns: Vec<String>,
+    /// The response has the whole table of stored kinds of every searched index.
+    pub returns_all_kinds: bool,
     /// If the sources of the hits have more bytes, the search fails with `BodyTooLarge`.
     pub max_source_bytes: Option<usize>,
     /// Hits of an earlier search of the same point in time. They are appended to the result, and so are fetched.

@@ -161,7 +161,7 @@ impl RootSearch<'_> {
 
     /// Gives `response` the whole table of each index whose fields it lists or returns, and the bound one of the others.
     fn set_field_kinds(&self, response: &mut SearchResponse, stored_kinds: &[Arc<FieldKinds>]) {
-        let lists_fields = self.request.kind == RequestKind::ListFields;
+        let lists_fields = self.request.kind == RequestKind::ListFields || self.options.returns_all_kinds;
         response.field_kinds = if lists_fields { stored_kinds } else { self.kinds }.to_vec();
         for row in response.rows.iter().filter(|_| !self.options.hit_field_patterns.is_empty()) {
             response.field_kinds[row.index as usize].clone_from(&stored_kinds[row.index as usize]);

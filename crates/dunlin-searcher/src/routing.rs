@@ -105,9 +105,7 @@ pub(crate) fn starts_breadth_first(request: &SearchRequest) -> bool {
 }
 
 fn has_top_hits(aggregations: &[Aggregation]) -> bool {
-    aggregations.iter().any(|aggregation| {
-        matches!(aggregation.kind, AggregationKind::TopHits { .. }) || has_top_hits(&aggregation.children)
-    })
+    aggregations.iter().any(|aggregation| aggregation.kind.has_hits() || has_top_hits(&aggregation.children))
 }
 
 /// Whether a replica of each shard may take its own view. Searches with several passes need the same views for all of

@@ -19,6 +19,7 @@ use super::metric::{MetricReader, MetricState};
 use super::partition::Partition;
 use super::rows::Rows;
 use super::state::{BucketState, CollectContext, State};
+use super::table::TableCollector;
 use crate::partial::{PartialAggregation, PartialBucket, PartialStats, normalize_counts};
 use crate::plan::aggregation::{AggregationPlan, MetricKind, Operation, WEIGHT_PLAN};
 use crate::plan::node::Node;
@@ -54,6 +55,7 @@ enum Reader<'a> {
     Filters { nodes: &'a [Node], has_other_bucket: bool, bitmaps: Vec<Bitmap> },
     Metric(MetricReader<'a>),
     TopHits(Box<HitReader<'a>>),
+    Table(Box<TableCollector<'a>>),
 }
 
 /// The buckets of a date histogram that the current row group's candidates fall into.
@@ -178,6 +180,9 @@ pub(crate) fn finish_collectors(
     context: &mut CollectContext,
 ) -> Result<Vec<PartialAggregation>> {
     let finish_collector = |(collector, mut state): (&mut Collector, State)| {
+        if let Reader::Table(table) = &mut collector.reader {
+            return Ok(PartialAggregation::Table(Box::new(std::mem::take(&mut table.result))));
+        }
         let add_count = |id: u32, row_count, metrics: &[PartialStats]| {
             let states = state.add_to_bucket(id.into(), row_count, context)?;
             prepare_states(states, metrics.len(), context)?;
@@ -261,10 +266,11 @@ impl<'a> Collector<'a> {
             Operation::Metric { field, missing, kind } => {
                 Reader::Metric(MetricReader::new(field, missing.as_ref(), kind))
             }
+            Operation::Table(plan) => Reader::Table(Box::new(TableCollector::new(plan, segment))),
             Operation::TopHits(plan) => Reader::TopHits(Box::new(HitReader::new(plan, segment))),
         };
-        let is_weighted =
-            has_weights && !matches!(reader, Reader::Skip | Reader::Metric(_) | Reader::TopHits(_));
+        let is_weighted = has_weights
+            && !matches!(reader, Reader::Skip | Reader::Metric(_) | Reader::TopHits(_) | Reader::Table(_));
         let child_plans = plan.children.iter().chain(is_weighted.then(|| &*WEIGHT_PLAN));
         let children = child_plans.map(|plan| Self::new(plan, segment, has_weights)).collect();
         Self {
@@ -290,6 +296,7 @@ impl<'a> Collector<'a> {
                 composite.readers.iter_mut().try_for_each(|keys| keys.load_group(reader, false))?
             }
             Reader::Metric(metric) => metric.load_group(reader)?,
+            Reader::Table(table) => table.load_group(reader)?,
             Reader::TopHits(hits) => hits.load_group(reader)?,
             Reader::TimeHistogram(slices) => slices.load_group(reader, candidates)?,
             Reader::Filters { nodes, has_other_bucket, bitmaps } => {
@@ -435,6 +442,7 @@ impl<'a> Collector<'a> {
                 }
                 context.account_growth(old_size, state.get_heap_size())
             }
+            Reader::Table(table) => table.collect_rows(rows, context),
             Reader::TopHits(reader) => {
                 let old_size = state.get_heap_size();
                 if let State::Empty = state {

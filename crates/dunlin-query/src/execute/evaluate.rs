@@ -167,6 +167,7 @@ impl GroupReader<'_> {
                     .for_each(|row| rows.insert(row));
                 rows
             }
+            Node::Computed(plan) => self.evaluate_computed_filter(plan, candidates)?,
             Node::Slice { index, count } => self.find_slice_rows(*index, *count)?,
         };
         rows.intersect_with(candidates);

@@ -182,16 +182,22 @@ impl<'a> GroupReader<'a> {
     }
 
     /// Replaces `columns` with those of `field`.
-    pub fn read_field(&mut self, field: &'a ValueField, columns: &mut Vec<ValueColumn<'a>>) -> Result<()> {
+    pub fn read_field<'b>(&mut self, field: &'b ValueField, columns: &mut Vec<ValueColumn<'b>>) -> Result<()>
+    where
+        'a: 'b,
+    {
         self.read_field_with_postings(field, false, columns)
     }
 
-    pub fn read_field_with_postings(
+    pub fn read_field_with_postings<'b>(
         &mut self,
-        field: &'a ValueField,
+        field: &'b ValueField,
         needs_postings: bool,
-        columns: &mut Vec<ValueColumn<'a>>,
-    ) -> Result<()> {
+        columns: &mut Vec<ValueColumn<'b>>,
+    ) -> Result<()>
+    where
+        'a: 'b,
+    {
         columns.clear();
         for (source, conversion) in &field.parts {
             let create_column = |stored| ValueColumn::new(stored, conversion);

@@ -18,6 +18,7 @@ pub(crate) mod score;
 mod score_bound;
 mod state;
 mod statistics;
+mod table;
 mod term_counter;
 
 use std::cmp::Ordering;

@@ -71,7 +71,7 @@ impl<'a> GroupPruner<'a> {
         let mut groups = Bitmap::new_empty(group_count);
         match node {
             Node::None => {}
-            Node::All(_) | Node::Slice { .. } => groups.invert(),
+            Node::All(_) | Node::Slice { .. } | Node::Computed(_) => groups.invert(),
             Node::Leaf(leaf) => return self.find_leaf_groups(leaf, scope),
             Node::Ids(index) => {
                 let indexes =

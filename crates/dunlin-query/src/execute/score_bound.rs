@@ -81,7 +81,9 @@ impl GroupReader<'_> {
         match node {
             Node::None => {}
             Node::All(score) => bound = ScoreBound::Constant(*score),
-            Node::ConstantScore(_) | Node::Ids(_) | Node::Slice { .. } => bound = ScoreBound::Constant(1.0),
+            Node::ConstantScore(_) | Node::Ids(_) | Node::Slice { .. } | Node::Computed(_) => {
+                bound = ScoreBound::Constant(1.0)
+            }
             Node::Leaf(leaf) => bound = self.compute_leaf_bound(leaf, field, statistics)?,
             Node::Boost(node, boost) => {
                 bound = self.compute_bound(node, field, statistics)?.apply_boost(*boost)

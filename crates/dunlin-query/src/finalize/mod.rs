@@ -193,6 +193,10 @@ impl Finalizer<'_> {
                 values: sketch.compute_percentiles(percents),
                 is_date: sketch.is_date,
             },
+            AggregationKind::Table(table) => match partial {
+                PartialAggregation::Table(partial) => partial.finalize_table(table)?,
+                _ => table::partial::PartialTable::default().finalize_table(table)?,
+            },
             AggregationKind::PercentileRanks { values, .. } => {
                 let values = match partial {
                     PartialAggregation::Ranks(counts) => counts.compute_ranks(values),

@@ -77,6 +77,7 @@ pub(crate) enum PartialAggregation {
         hits: TopHits,
     },
     Ranks(RankCounts),
+    Table(Box<crate::table::partial::PartialTable>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -253,6 +254,9 @@ impl PartialAggregation {
             (Self::TermCounts(counts), Self::TermCounts(others), _) => counts.merge(others),
             (Self::Stats(stats), Self::Stats(other), _) => stats.merge(other),
             (Self::Distinct(sketch), Self::Distinct(other), _) => sketch.merge(other),
+            (Self::Table(own), Self::Table(other), Some(AggregationKind::Table(table))) => {
+                own.merge_table(table, other)
+            }
             (Self::Ranks(counts), Self::Ranks(other), _) => counts.merge(other),
             (Self::Quantiles(sketch), Self::Quantiles(other), _) => sketch.merge(other),
             (
@@ -275,6 +279,7 @@ impl PartialAggregation {
             Self::TimeCounts(counts) => size_of_val(&counts[..]),
             Self::TermCounts(counts) => counts.get_heap_size(),
             Self::Distinct(sketch) => sketch.get_heap_size(),
+            Self::Table(table) => table.get_heap_size(),
             Self::Ranks(counts) => counts.get_heap_size(),
             Self::Quantiles(sketch) => sketch.get_heap_size(),
             Self::TopHits { hits, .. } => hits.get_heap_size(),

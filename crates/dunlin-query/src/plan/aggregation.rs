@@ -58,6 +58,7 @@ impl AggregationPlan {
 }
 
 pub(crate) enum Operation {
+    Table(Box<super::table::ScanPlan<crate::table::TableAggregation>>),
     /// Nothing is collected.
     Skip,
     /// One bucket for each distinct key.
@@ -516,6 +517,7 @@ impl Compiler<'_> {
                 compile_metric(source, MetricKind::Stats { needs_squares: false })?
             }
             AggregationKind::Cardinality(source) => compile_metric(source, MetricKind::Distinct)?,
+            AggregationKind::Table(table) => Operation::Table(self.compile_scan(&**table, &table.scan)?),
             AggregationKind::PercentileRanks { source, values } => {
                 compile_metric(source, MetricKind::Ranks { thresholds: sort_thresholds(values) })?
             }

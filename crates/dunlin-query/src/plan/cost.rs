@@ -71,6 +71,8 @@ fn estimate_node_cost(node: &Node, has_large_dictionary: bool, test_columns: Col
                 },
             })
             .sum(),
+        Node::Computed(plan) if plan.request.regular_outcome.is_some() => 0,
+        Node::Computed(plan) => DISTINCT_TERM_COST * plan.request.scan.stages.len() as u64,
         Node::Slice { .. } => SLOW_STEP_COST,
         Node::Bool(bool_node) => {
             node.list_positive_children().chain(&bool_node.must_not).map(estimate_child).sum()
@@ -82,6 +84,7 @@ fn estimate_node_cost(node: &Node, has_large_dictionary: bool, test_columns: Col
 fn estimate_aggregation_cost(plan: &AggregationPlan, test_columns: ColumnTest) -> u64 {
     let own_cost = match &plan.operation {
         Operation::Skip | Operation::TimeHistogram(_) => 0,
+        Operation::Table(plan) => DISTINCT_TERM_COST * (1 + plan.request.scan.stages.len() as u64),
         Operation::Metric { kind, .. } if *kind != MetricKind::Distinct => 2,
         Operation::Keys(source)
             if matches!(source.transform, KeyTransform::Terms { .. })

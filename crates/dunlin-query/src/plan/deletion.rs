@@ -49,7 +49,7 @@ fn visit_checked_clauses(
             clauses.for_each(|query| visit_checked_clauses(query, is_negated, visit));
             must_not.iter().for_each(|query| visit_checked_clauses(query, !is_negated, visit));
         }
-        Query::MatchAll | Query::MatchNone | Query::Ids(_) | Query::Slice { .. } => {}
+        Query::MatchAll | Query::MatchNone | Query::Ids(_) | Query::Slice { .. } | Query::Computed(_) => {}
     }
 }
 
@@ -281,7 +281,12 @@ fn add_keyword_fields(query: &mut Query, resolver: &mut FieldResolver) {
             }
             *fields = patterns;
         }
-        Query::MatchAll | Query::MatchNone | Query::Ids(_) | Query::Slice { .. } | Query::Field(_) => {}
+        Query::MatchAll
+        | Query::MatchNone
+        | Query::Ids(_)
+        | Query::Slice { .. }
+        | Query::Computed(_)
+        | Query::Field(_) => {}
     }
 }
 
@@ -295,7 +300,12 @@ fn resolve_all_clauses(query: &mut Query, resolver: &mut FieldResolver) {
             [must, filter, should, must_not].into_iter().flatten().for_each(resolve)
         }
         Query::Clauses(_) => *query = resolve_clauses(std::mem::take(query), resolver),
-        Query::MatchAll | Query::MatchNone | Query::Ids(_) | Query::Slice { .. } | Query::Field(_) => {}
+        Query::MatchAll
+        | Query::MatchNone
+        | Query::Ids(_)
+        | Query::Slice { .. }
+        | Query::Computed(_)
+        | Query::Field(_) => {}
     }
 }
 

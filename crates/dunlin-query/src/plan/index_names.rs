@@ -72,7 +72,7 @@ impl Query {
             Self::Bool(BoolQuery { must, filter, should, must_not, .. }) => {
                 [must, filter, should, must_not].into_iter().flatten().for_each(replace)
             }
-            Self::MatchAll | Self::MatchNone | Self::Ids(_) | Self::Slice { .. } => {}
+            Self::MatchAll | Self::MatchNone | Self::Ids(_) | Self::Slice { .. } | Self::Computed(_) => {}
         }
     }
 

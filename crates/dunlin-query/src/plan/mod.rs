@@ -11,6 +11,7 @@ pub(crate) mod pattern;
 pub(crate) mod predicate;
 mod query;
 mod ranking;
+pub(crate) mod table;
 pub(crate) mod tokenless;
 
 use std::borrow::Cow;

@@ -16,6 +16,7 @@ use crate::phrase::{Phrase, TokenTest};
 
 #[derive(Debug)]
 pub(crate) enum Node {
+    Computed(Box<super::table::ScanPlan<crate::table::ComputedFilter>>),
     /// Every row, with this score.
     All(f32),
     None,
@@ -346,7 +347,9 @@ impl Node {
         };
         match self {
             Self::All(score) => Some(*score),
-            Self::None | Self::ConstantScore(_) | Self::Ids(_) | Self::Slice { .. } => Some(1.0),
+            Self::None | Self::ConstantScore(_) | Self::Ids(_) | Self::Slice { .. } | Self::Computed(_) => {
+                Some(1.0)
+            }
             Self::Boost(node, boost) => Some(node.find_constant_score(uses_bm25)? * boost),
             Self::Leaf(leaf) => (!uses_bm25 || !leaf.uses_statistics()).then_some(1.0),
             Self::Bool(node) if node.should.is_empty() => {

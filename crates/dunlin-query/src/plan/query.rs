@@ -70,6 +70,7 @@ impl Compiler<'_> {
                 Node::DisMax { nodes: self.compile_queries(queries)?, tie_breaker: *tie_breaker }
             }
             Query::Ids(ids) => self.compile_ids(ids.clone()),
+            Query::Computed(filter) => Node::Computed(self.compile_scan(&**filter, &filter.scan)?),
             Query::Slice { index, count } => Node::Slice { index: *index, count: *count },
             Query::Field(query) => self.compile_field_query(query)?,
             Query::Bool(BoolQuery { must, filter, should, must_not, minimum_should_match }) => {

@@ -121,7 +121,7 @@ impl Node {
         match self {
             Self::None => None,
             Self::All(score) => Some(*score),
-            Self::ConstantScore(_) | Self::Ids(_) | Self::Slice { .. } => Some(1.0),
+            Self::ConstantScore(_) | Self::Ids(_) | Self::Slice { .. } | Self::Computed(_) => Some(1.0),
             Self::Leaf(leaf) => leaf.find_max_score(field, statistics),
             Self::Boost(node, boost) => find_child_score(node).map(|bound| apply_boost(bound, *boost)),
             Self::Bool(node) => {

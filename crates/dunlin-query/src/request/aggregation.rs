@@ -83,6 +83,18 @@ pub enum AggregationKind {
         counts_values: bool,
     },
     Pipeline(Pipeline),
+    /// Only at the top level. See [`crate::table::TableOutput`].
+    Table(Box<crate::table::TableAggregation>),
+}
+
+impl AggregationKind {
+    /// Whether its result refers to rows, which the root then fetches.
+    pub fn has_hits(&self) -> bool {
+        match self {
+            Self::Table(table) => matches!(table.output, crate::table::TableOutput::TopRows { .. }),
+            kind => matches!(kind, Self::TopHits { .. }),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -80,6 +80,7 @@ impl SearchRequest {
 
     /// Visits the names of the fields that the request sorts, collapses or aggregates.
     pub(crate) fn visit_value_fields(&self, visit: &mut dyn FnMut(&str)) {
+        self.visit_queries(&mut |query| query.visit_computed_fields(visit));
         let (mut names, mut sort_fields) = (Vec::from_iter(&self.collapse_field), Vec::from_iter(&self.sort));
         visit_aggregations(&self.aggregations, &mut |kind| match kind {
             AggregationKind::Terms(terms) => {
@@ -97,6 +98,7 @@ impl SearchRequest {
             AggregationKind::Composite(composite) => {
                 names.extend(composite.sources.iter().map(|source| &source.field))
             }
+            AggregationKind::Table(table) => names.extend(table.scan.fields.iter().map(|field| &field.name)),
             AggregationKind::TopHits { sort, metric_fields, .. } => {
                 names.extend(metric_fields);
                 sort_fields.extend(sort);
@@ -384,6 +386,7 @@ impl Validator {
             Query::Clauses(list) => return list.iterate_queries().try_for_each(check_child),
             Query::DisMax { queries, .. } => return queries.iter().try_for_each(check_child),
             Query::ConstantScore(query) | Query::Boost { query, .. } => return check_child(query),
+            Query::Computed(_) => {}
             Query::Slice { index, count } => {
                 require!(
                     index < count,
@@ -533,6 +536,7 @@ impl Validator {
                 self.count_clauses(percents.len(), depth)?;
                 check_percents(percents)
             }
+            AggregationKind::Table(table) => self.count_clauses(table.scan.stages.len(), depth),
             AggregationKind::PercentileRanks { values, .. } => self.count_clauses(values.len(), depth),
             AggregationKind::TopHits { sort, from, size, metric_fields } => {
                 let window = *from as usize + *size as usize;

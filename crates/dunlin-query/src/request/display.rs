@@ -30,6 +30,11 @@ impl Display for Query {
             Self::ConstantScore(query) | Self::Boost { query, .. } => query.fmt(output),
             Self::DisMax { queries, .. } => write_clauses(output, queries.iter().map(|query| ("", query))),
             Self::Ids(ids) => write!(output, "_id:{ids:?}"),
+            Self::Computed(filter) => write!(
+                output,
+                "computed{:?}",
+                Vec::from_iter(filter.scan.fields.iter().map(|field| &field.name))
+            ),
             Self::Slice { index, count } => write!(output, "slice({index}/{count})"),
             Self::Field(query) => {
                 let patterns: Vec<_> = query.fields.iter().map(|field| field.pattern.as_str()).collect();

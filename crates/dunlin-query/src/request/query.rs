@@ -76,6 +76,8 @@ pub enum Query {
     Field(FieldQuery),
     /// A query string whose operators depend on the mapping.
     Clauses(ClauseList),
+    /// Tests each candidate row, so it belongs after the other filters. Its score is 1.
+    Computed(Box<crate::table::ComputedFilter>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -296,7 +298,23 @@ impl Query {
                 .into_iter()
                 .flatten()
                 .for_each(|query| query.visit_field_queries(visit)),
-            Self::MatchAll | Self::MatchNone | Self::Ids(_) | Self::Slice { .. } => {}
+            Self::MatchAll | Self::MatchNone | Self::Ids(_) | Self::Slice { .. } | Self::Computed(_) => {}
+        }
+    }
+
+    /// Calls `visit` with the name of each field that its computed filters read.
+    pub(crate) fn visit_computed_fields(&self, visit: &mut dyn FnMut(&str)) {
+        match self {
+            Self::Computed(filter) => filter.scan.fields.iter().for_each(|field| visit(&field.name)),
+            Self::ConstantScore(query) | Self::Boost { query, .. } => query.visit_computed_fields(visit),
+            Self::DisMax { queries, .. } => {
+                queries.iter().for_each(|query| query.visit_computed_fields(visit))
+            }
+            Self::Bool(BoolQuery { must, filter, should, must_not, .. }) => [must, filter, should, must_not]
+                .into_iter()
+                .flatten()
+                .for_each(|query| query.visit_computed_fields(visit)),
+            _ => {}
         }
     }
 

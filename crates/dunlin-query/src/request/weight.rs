@@ -33,10 +33,19 @@ fn weigh_query(query: &Query) -> usize {
         Query::Clauses(list) => list.iterate_queries().map(weigh_query).sum(),
         Query::DisMax { queries, .. } => queries.iter().map(weigh_query).sum(),
         Query::ConstantScore(query) | Query::Boost { query, .. } => weigh_query(query),
+        Query::Computed(filter) if filter.regular_outcome.is_none() => weigh_scan(&filter.scan),
         Query::Ids(ids) => 1 + ids.len() / ITEMS_PER_CLAUSE,
         Query::Field(query) => query.fields.len() * weigh_predicate(&query.predicate),
         _ => 1,
     }
+}
+
+fn weigh_scan(scan: &crate::table::Scan) -> usize {
+    let mut weight = scan.stages.len() + PATTERN_WEIGHT * scan.list_patterns().len();
+    for expression in scan.stages.iter().filter_map(|stage| stage.get_expression()) {
+        expression.visit_nodes(&mut |_| weight += 1);
+    }
+    weight
 }
 
 fn weigh_predicate(predicate: &Predicate) -> usize {
@@ -58,6 +67,7 @@ fn weigh_aggregations(aggregations: &[Aggregation]) -> usize {
         let own_weight = match kind {
             AggregationKind::Filter(query) => weigh_query(query),
             AggregationKind::Filters { filters, .. } => filters.iter().map(weigh_query).sum(),
+            AggregationKind::Table(table) => weigh_scan(&table.scan),
             AggregationKind::Range { ranges, .. } => ranges.len(),
             AggregationKind::Terms(terms) if terms.max_doc_count.is_none() => {
                 terms.extra_sources.len() + terms.size as usize / ITEMS_PER_CLAUSE

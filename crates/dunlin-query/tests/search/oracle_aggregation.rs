@@ -362,6 +362,7 @@ impl<'a> Oracle<'a> {
                     is_date: false,
                 }
             }
+            AggregationKind::Table(_) => unreachable!("no generated aggregation is a table"),
             AggregationKind::PercentileRanks { source, values } => {
                 let numbers = collect_numbers(source).0;
                 let compute_rank = |value: &f64| {

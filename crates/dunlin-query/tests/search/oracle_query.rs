@@ -500,6 +500,7 @@ impl Oracle<'_> {
                 combine_scores(queries.iter().map(score_clause), *tie_breaker)
             }
             Query::Ids(ids) => ids.contains(&document.get_id()).then_some(1.0),
+            Query::Computed(_) => unreachable!("no generated query is computed"),
             Query::Slice { index, count } => {
                 (document.compute_slice_key() % u64::from(*count) == u64::from(*index)).then_some(1.0)
             }

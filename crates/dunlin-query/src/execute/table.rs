@@ -1,0 +1,183 @@
+//! Reads a row group into a batch, for a computed filter or a table aggregation.
+
+use dunlin_core::{Result, SegmentId, check_step};
+use dunlin_segment::{Bitmap, NumberColumn, ValueType};
+
+use super::group::{GroupReader, ValueColumn};
+use super::rows::Rows;
+use super::state::CollectContext;
+use crate::plan::field::ValueField;
+use crate::plan::table::ScanPlan;
+use crate::table::batch::{Batch, Codes, Column};
+use crate::table::partial::PartialTable;
+use crate::table::{Cell, ComputedFilter, DataType, Scan, TableAggregation, TableOutput};
+use crate::{Hit, Value};
+
+/// A column with more codes is read in batches of this many rows, whose cells fit in the processor's cache.
+const BATCH_ROW_COUNT: usize = 2_048;
+
+/// The stored columns of each field of a scan.
+type FieldColumns<'a> = Vec<Vec<ValueColumn<'a>>>;
+
+fn open_fields<'a, 'b: 'a>(
+    reader: &mut GroupReader<'b>,
+    fields: &'a [ValueField],
+) -> Result<FieldColumns<'a>> {
+    let open_field = |field| {
+        let mut columns = Vec::new();
+        reader.read_field(field, &mut columns).map(|()| columns)
+    };
+    fields.iter().map(open_field).collect()
+}
+
+fn read_column(stored: &[ValueColumn], data_type: DataType, rows: &[u32]) -> Result<Column> {
+    let mut buffer = Vec::new();
+    let mut read_value = |column: &ValueColumn, code| {
+        let mut value = Value::Missing;
+        if code < column.code_count {
+            column.read_value(code, &mut buffer, &mut value);
+        }
+        data_type.coerce_value(value)
+    };
+    let mut cells = Vec::new();
+    let mut append_cell = |cell: Cell| check_step(cell.estimate_work()).map(|()| cells.push(cell));
+    match stored {
+        [] => return Ok(Batch::new(rows.len()).create_constant(Cell::NULL)),
+        [column] if !column.may_be_multi_valued() => {
+            let mut codes = Vec::with_capacity(rows.len());
+            column.gather_codes(Rows::List(rows), &mut Vec::new(), &mut codes);
+            if column.has_shared_codes() && column.code_count as usize <= 2 * rows.len() {
+                let codes = Codes::new(codes, column.code_count as usize + 1);
+                return Column::from_codes(codes, |code, _| Ok(read_value(column, code).into()));
+            }
+            codes.into_iter().try_for_each(|code| append_cell(read_value(column, code).into()))?;
+        }
+        _ => {
+            let mut values = Vec::new();
+            for row in rows.chunks(1) {
+                for column in stored {
+                    column.visit_codes(Rows::List(row), |_, code| values.push(read_value(column, code)));
+                }
+                append_cell(values.drain(..).collect())?;
+            }
+        }
+    }
+    Ok(Column::from_cells(cells))
+}
+
+/// Calls `visit` with consecutive parts of `rows`, each with its batch.
+fn visit_batches(
+    scan: &Scan,
+    columns: &FieldColumns,
+    rows: Rows,
+    mut visit: impl FnMut(&[u32], Batch) -> Result<()>,
+) -> Result<()> {
+    let has_many_codes = columns.iter().flatten().any(|column| column.code_count as usize > BATCH_ROW_COUNT);
+    for rows in
+        rows.list_rows(&mut Vec::new()).chunks(if has_many_codes { BATCH_ROW_COUNT } else { usize::MAX })
+    {
+        let mut batch = Batch::new(rows.len());
+        for (field, stored) in scan.fields.iter().zip(columns) {
+            check_step(rows.len())?;
+            batch.set_column(field.slot, read_column(stored, field.data_type, rows)?);
+        }
+        visit(rows, batch)?;
+    }
+    Ok(())
+}
+
+/// Whether each row has at most one value in `stored`, of a kind that `data_type` reads.
+fn is_regular(stored: &[ValueColumn], data_type: DataType) -> bool {
+    let [column] = stored else { return stored.is_empty() };
+    !column.may_be_multi_valued()
+        && match column.get_value_type() {
+            ValueType::String => data_type.is_string(),
+            ValueType::Boolean => data_type == DataType::Boolean,
+            ValueType::Float => data_type == DataType::Double,
+            ValueType::Integer | ValueType::Unsigned => data_type.is_number(),
+        }
+}
+
+impl GroupReader<'_> {
+    /// While chunks are missing, returns all `candidates`.
+    pub fn evaluate_computed_filter(
+        &mut self,
+        plan: &ScanPlan<ComputedFilter>,
+        candidates: &Bitmap,
+    ) -> Result<Bitmap> {
+        let (ComputedFilter { scan, regular_outcome }, old_miss_count) = (&plan.request, self.miss_count);
+        let columns = open_fields(self, &plan.fields)?;
+        let are_regular =
+            scan.fields.iter().zip(&columns).all(|(field, stored)| is_regular(stored, field.data_type));
+        let mut matches = Bitmap::new_empty(candidates.len());
+        match regular_outcome.filter(|_| are_regular) {
+            _ if self.miss_count > old_miss_count => return Ok(candidates.clone()),
+            Some(true) => return Ok(candidates.clone()),
+            Some(false) => return Ok(matches),
+            None => {}
+        }
+        let rows = Rows::Masked { bitmap: candidates, start: 0, end: candidates.len() };
+        visit_batches(scan, &columns, rows, |rows, mut batch| {
+            batch.track_origins();
+            batch.run_stages(&scan.stages)?;
+            batch.list_origins().iter().for_each(|&index| matches.insert(rows[index as usize]));
+            Ok(())
+        })?;
+        Ok(matches)
+    }
+}
+
+/// Holds its own state, since a table aggregation has no parent buckets.
+pub(crate) struct TableCollector<'a> {
+    plan: &'a ScanPlan<TableAggregation>,
+    segment: SegmentId,
+    first_row: u32,
+    columns: FieldColumns<'a>,
+    /// For [`TableOutput::TopRows`], the timestamps and the sequence numbers.
+    hit_columns: Option<(NumberColumn<'a>, NumberColumn<'a>)>,
+    pub result: PartialTable,
+}
+
+impl<'a> TableCollector<'a> {
+    pub fn new(plan: &'a ScanPlan<TableAggregation>, segment: SegmentId) -> Self {
+        Self {
+            plan,
+            segment,
+            first_row: 0,
+            columns: Vec::new(),
+            hit_columns: None,
+            result: PartialTable::default(),
+        }
+    }
+
+    pub fn load_group(&mut self, reader: &mut GroupReader<'a>) -> Result<()> {
+        (self.first_row, self.columns) =
+            (reader.group.get_first_row(), open_fields(reader, &self.plan.fields)?);
+        if matches!(self.plan.request.output, TableOutput::TopRows { .. }) {
+            self.hit_columns = reader.read_timestamps()?.zip(reader.read_sequences()?);
+        }
+        Ok(())
+    }
+
+    pub fn collect_rows(&mut self, rows: Rows, context: &mut CollectContext) -> Result<()> {
+        let (table, old_size) = (&self.plan.request, self.result.get_heap_size());
+        visit_batches(&table.scan, &self.columns, rows, |rows, batch| {
+            self.result.add_batch(table, batch, |index| {
+                let row = rows[index as usize];
+                let (timestamp, sequence) =
+                    self.hit_columns.as_ref().map_or((0, 0), |(timestamps, sequences)| {
+                        (timestamps.get_i64(row), sequences.get_i64(row))
+                    });
+                Hit {
+                    segment: self.segment,
+                    row: self.first_row + row,
+                    timestamp,
+                    sequence: dunlin_core::SequenceNumber(sequence as u64),
+                    score: None,
+                    sort_values: Vec::new(),
+                }
+            })
+        })?;
+        context.account_growth(old_size, self.result.get_heap_size())
+    }
+}
