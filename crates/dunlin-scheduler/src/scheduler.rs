@@ -617,6 +617,14 @@ impl Ticket {
         self.scheduler.environment.run_tenant_job(self.get_class().get_cpu_priority(), self.tenant, job).await
     }
 
+    /// Whether fewer slots than cores are taken. An ordinary search ignores the heavy lane, whose threads it preempts.
+    pub fn has_idle_core(&self) -> bool {
+        let [inline_count, pool_count, heavy_count] =
+            self.scheduler.state.lock().lanes.each_ref().map(|lane| lane.taken_slot_count);
+        let heavy_count = if self.get_class() == SearchClass::Heavy { heavy_count } else { 0 };
+        inline_count + pool_count + heavy_count < self.scheduler.environment.get_core_count()
+    }
+
     pub async fn acquire_slot(&self, lane: Lane) -> Slot<'_> {
         self.replace_slot(lane, None).await
     }

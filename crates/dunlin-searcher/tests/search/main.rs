@@ -1,5 +1,6 @@
 //! Searchers against a mock shard owner, on paused time and an in-memory network and store.
 
+mod batches;
 mod cluster;
 mod cold_reads;
 mod consistency;
