@@ -114,11 +114,15 @@ impl Default for IndexerConfig {
 }
 
 impl IndexerConfig {
-    /// For a node with only `fraction` of the memory that the defaults assume.
-    pub fn scale_buffers(mut self, fraction: f64) -> Self {
-        let Self { commit_bytes, max_uncommitted_bytes, max_fresh_bytes, max_resident_bytes, .. } = &mut self;
-        for byte_count in [commit_bytes, max_uncommitted_bytes, max_fresh_bytes, max_resident_bytes] {
-            *byte_count = (*byte_count as f64 * fraction) as usize;
+    /// For a node with `factor` times the resources that the defaults assume. Only the node-wide write buffers grow.
+    pub fn scale_buffers(mut self, factor: f64) -> Self {
+        for (byte_count, factor) in [
+            (&mut self.max_uncommitted_bytes, factor),
+            (&mut self.max_fresh_bytes, factor),
+            (&mut self.commit_bytes, factor.min(1.0)),
+            (&mut self.max_resident_bytes, factor.min(1.0)),
+        ] {
+            *byte_count = (*byte_count as f64 * factor) as usize;
         }
         self
     }

@@ -10,8 +10,10 @@ use dunlin_core::Environment;
 const SEARCHER_MIB_PER_CORE: u64 = 512;
 /// The default cache of a searcher without a memory limit.
 const SEARCHER_CACHE_MIB_PER_CORE: u64 = 1_024;
-/// With the default cache, an indexer then has 2 GiB.
+/// With the default cache, an indexer of one or two cores then has 2 GiB.
 const INDEXER_UNCACHED_MIB: u64 = 1_728;
+/// An indexer's buffers grow up to this many cores. A takeover replays them, so they cannot grow without bound.
+const MAX_BUFFERED_CORE_COUNT: u64 = 8;
 const BUILD_MIB_PER_CORE: u64 = 324;
 const UNRESERVED_MEMORY_TENANT: u64 = u64::MAX;
 /// The copies of the largest bulk. A node releases its free pages before they leave less than this.
@@ -35,6 +37,11 @@ fn compute_max_searcher_cache_mib(limit_mib: Option<u64>, core_count: u64) -> u6
     cache_mib.max(SEARCHER_CACHE_MIB_PER_CORE)
 }
 
+/// The memory beyond its cache that an indexer needs to keep `core_count` cores busy.
+fn compute_indexer_uncached_mib(core_count: u64) -> u64 {
+    INDEXER_UNCACHED_MIB * core_count.clamp(2, MAX_BUFFERED_CORE_COUNT) / 2
+}
+
 fn read_machine_memory_mib() -> Option<u64> {
     let text = std::fs::read_to_string("/proc/meminfo").ok()?;
     Some(text.split_once("MemTotal:")?.1.split_whitespace().next()?.parse::<u64>().ok()? >> 10)
@@ -47,7 +54,10 @@ impl MemoryPlan {
             Role::Coordinator => {
                 return Ok(Self { cache_mib: 0, budget_mib: MIN_UNCACHED_MIB, build_mib: 0 });
             }
-            Role::Indexer => (256, 13, INDEXER_UNCACHED_MIB, 50),
+            Role::Indexer => {
+                let max_uncached_mib = (read_machine_memory_mib().unwrap_or(0) / 4).max(INDEXER_UNCACHED_MIB);
+                (256, 13, compute_indexer_uncached_mib(core_count).min(max_uncached_mib), 50)
+            }
             Role::Searcher => (
                 compute_max_searcher_cache_mib(limit_mib, core_count),
                 58,
@@ -78,9 +88,10 @@ impl MemoryPlan {
         (self.budget_mib << 20) * 5 / 16
     }
 
-    /// The fraction of its default buffers that an indexer has memory for.
-    pub fn get_buffer_fraction(&self) -> f64 {
-        (2.0 * self.budget_mib as f64 / INDEXER_UNCACHED_MIB as f64).min(1.0)
+    /// The multiple of its default buffers that an indexer has both the memory and the cores for.
+    pub fn get_buffer_factor(&self, core_count: u64) -> f64 {
+        (2 * self.budget_mib).min(compute_indexer_uncached_mib(core_count)) as f64
+            / INDEXER_UNCACHED_MIB as f64
     }
 }
 
@@ -147,6 +158,26 @@ mod tests {
         for (limit_mib, core_count, expected_cache_mib) in [(32_000, 8, 18_560), (8_192, 8, 3_276)] {
             let plan = MemoryPlan::new(Role::Searcher, Some(limit_mib), None, core_count).unwrap();
             assert_eq!(plan.cache_mib, expected_cache_mib);
+        }
+    }
+
+    #[test]
+    fn indexer_buffers_follow_the_lesser_of_memory_and_cores() {
+        for (limit_mib, core_count, expected_factor) in [
+            (None, 1, 1.0),
+            (None, 2, 1.0),
+            (Some(2_048), 8, 1.0),
+            (Some(3_776), 8, 2.0),
+            (Some(64_000), 2, 1.0),
+            (Some(64_000), 8, 4.0),
+            (Some(64_000), 32, 4.0),
+        ] {
+            let plan = MemoryPlan::new(Role::Indexer, limit_mib, None, core_count).unwrap();
+            assert_eq!(
+                plan.get_buffer_factor(core_count),
+                expected_factor,
+                "{limit_mib:?} MiB, {core_count} cores"
+            );
         }
     }
 

@@ -128,17 +128,13 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
         RoleArgument::Searcher => Role::Searcher,
     };
     let limit_mib = arguments.memory_limit_mb.map(u64::from).or_else(read_container_limit_mib);
-    let memory = MemoryPlan::new(
-        role,
-        limit_mib,
-        arguments.memory_cache_mb.map(u64::from),
-        environment.get_core_count() as u64,
-    )?;
+    let core_count = environment.get_core_count() as u64;
+    let memory = MemoryPlan::new(role, limit_mib, arguments.memory_cache_mb.map(u64::from), core_count)?;
     let environment = environment.with_memory_budget((memory.budget_mib << 20) as usize);
     if let Some(limit_mib) = limit_mib.filter(|_| role == Role::Indexer) {
         environment.spawn_task(charge_unreserved_memory(environment.clone(), limit_mib));
     }
-    let config = create_node_config(&arguments, role, &memory, listen_address)?;
+    let config = create_node_config(&arguments, role, &memory, core_count, listen_address)?;
     let tls_identity = match arguments.tls {
         TlsArguments { tls_cert: Some(certificate_path), tls_key: Some(key_path) } => {
             Some(TlsIdentity::load_and_watch(certificate_path, key_path).await?)
@@ -258,6 +254,7 @@ fn create_node_config(
     arguments: &NodeArguments,
     role: Role,
     memory: &MemoryPlan,
+    core_count: u64,
     listen_address: SocketAddr,
 ) -> Result<NodeConfig> {
     ensure!(
@@ -296,7 +293,7 @@ fn create_node_config(
         indexer: IndexerConfig {
             max_id_hash_bytes: convert_to_bytes(arguments.id_memory_mb) as usize,
             max_build_bytes: (memory.build_mib << 20) as usize,
-            ..IndexerConfig::default().scale_buffers(memory.get_buffer_fraction())
+            ..IndexerConfig::default().scale_buffers(memory.get_buffer_factor(core_count))
         },
         searcher: SearcherConfig {
             result_cache_bytes: arguments
