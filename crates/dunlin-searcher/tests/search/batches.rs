@@ -20,6 +20,7 @@ struct MultiCoreHost {
     pool_job_count: AtomicU32,
 }
 
+#[expect(clippy::disallowed_methods, reason = "a host provides the timers and tasks of `Environment`")]
 impl Host for MultiCoreHost {
     fn get_monotonic_time(&self) -> MonotonicTime {
         self.inner.get_monotonic_time()
