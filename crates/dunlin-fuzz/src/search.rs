@@ -39,6 +39,7 @@ fn run_request(
         request.statistics = Some(run_request(&statistics_request, mapping, segment, reader)?.statistics);
     }
     let context = SegmentContext {
+        indexes: None,
         limits: &dunlin_core::RequestLimits::create_unlimited(),
         summary: &segment.summary,
         index_name: "logs",

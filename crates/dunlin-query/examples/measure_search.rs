@@ -239,6 +239,7 @@ fn run_search(request: &SearchRequest, segments: &[(SegmentReader, BuiltSegment)
     for (reader, BuiltSegment { summary, bytes }) in segments.iter().rev() {
         let Some(hit_mode) = plan.select_hit_mode(summary, &merged) else { continue };
         let context = SegmentContext {
+            indexes: None,
             limits,
             summary,
             index_name: "logs",

@@ -20,6 +20,9 @@ pub struct SearcherConfig {
     pub view_cache_bytes: u64,
     /// The budget of the indexes that a searcher builds from segments.
     pub run_cache_bytes: u64,
+    /// Builds each of them at its first use, on segments of any size. Tests turn it on to exercise them; it wastes
+    /// builds on searches that never recur. See `journal/column-indexes.md`.
+    pub builds_indexes_eagerly: bool,
     /// What the caches above hold beyond this, together, is taken from the memory cache of segment bytes.
     pub derived_allowance_bytes: u64,
     /// The replicas of a shard unit with up to this many rows of the last hour also serve its fetches. A higher
@@ -79,6 +82,7 @@ impl Default for SearcherConfig {
             old_round_bytes_per_core: 48 << 20,
             scheduler: SchedulerConfig::default(),
             probe_delay: Duration::from_millis(40),
+            builds_indexes_eagerly: false,
             min_leased_check_rate: 1.0,
             view_lease: dunlin_core::limits::VIEW_LEASE,
             min_owner_fetch_bytes: 128 << 10,

@@ -126,6 +126,7 @@ struct SegmentWork {
     cost: u64,
     read_strategy: ReadStrategy,
     limits: Arc<RequestLimits>,
+    tenant: u64,
 }
 
 impl SegmentWork {
@@ -143,7 +144,10 @@ impl SegmentWork {
             })
         };
         let deletes = entry.deletes.as_ref().map(|deletes| decode_rows(&deletes.rows)).transpose()?;
+        let indexes =
+            reads.column_indexes.open_segment(entry.summary.id, entry.summary.row_count, self.tenant);
         let context = SegmentContext {
+            indexes: indexes.as_ref().map(|handle| handle.get_access()),
             summary: &entry.summary,
             index_name: &self.index.name,
             index_uuid: self.index.uuid,
@@ -411,6 +415,7 @@ impl<'a> Execution<'a> {
             cost,
             read_strategy,
             limits: self.ticket.limits.clone(),
+            tenant: self.ticket.get_tenant(),
         }))
     }
 

@@ -17,6 +17,7 @@
 
 mod api;
 mod client;
+mod column_indexes;
 mod compression;
 mod config;
 mod demand;

@@ -21,6 +21,7 @@ use dunlin_store::layout::{format_data_key, parse_data_prefix};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use typed_arena::Arena;
 
+use crate::column_indexes::ColumnIndexCache;
 use crate::config::{RECENT_SPAN, SearcherConfig};
 use crate::fill::{
     ChunkLoader, ChunkRead, FillCause, SATURATION_CHECK_INTERVAL, SegmentSource, StoreAccess, split_reads,
@@ -152,6 +153,7 @@ impl ChunkSource for CachedChunks<'_> {
 pub(crate) struct SegmentReads {
     pub loader: Arc<ChunkLoader>,
     pub working_set: WorkingSet,
+    pub column_indexes: ColumnIndexCache,
     readers: BoundedCache<SegmentId, Arc<SegmentReader>>,
     /// For older segments, which wait for the store, and for large and small rounds of recent ones.
     pinned_kib: [Semaphore; 3],
@@ -164,6 +166,7 @@ impl SegmentReads {
         Arc::new(Self {
             loader,
             working_set: WorkingSet::default(),
+            column_indexes: ColumnIndexCache::new(config),
             readers: create_cache(config.reader_cache_bytes, |reader| reader.get_memory_size()),
             pinned_kib: [(); 3].map(|()| Semaphore::new(PINNED_KIB_PER_CORE * core_count)),
             max_pinned_kib: PINNED_KIB_PER_CORE * core_count,
@@ -227,6 +230,7 @@ impl SegmentReads {
     /// Frees the caches' room for `segment`. Eviction alone would drop rarely searched live segments first.
     pub(crate) fn remove_segment(&self, segment: SegmentId) {
         self.readers.remove(&segment);
+        self.column_indexes.remove_segment(segment);
         self.working_set.remove_segment(segment);
         self.loader.cache.remove_segment(segment);
     }

@@ -118,7 +118,9 @@ impl SearcherNode {
 
     /// The memory of all caches of data that is derived from segments.
     fn count_derived_bytes(&self) -> u64 {
-        self.results.as_ref().map_or(0, |results| results.weight()) + self.reads.count_reader_bytes()
+        self.results.as_ref().map_or(0, |results| results.weight())
+            + self.reads.count_reader_bytes()
+            + self.reads.column_indexes.count_bytes()
     }
 
     fn get_status(&self) -> SearcherStatus {
@@ -159,6 +161,9 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
             .take_replaced_segments()
             .into_iter()
             .for_each(|segment| node.reads.remove_segment(segment));
+        let indexed_segments =
+            node.reads.column_indexes.expire_segments(node.environment.get_monotonic_time());
+        node.reads.working_set.renew_segments(&indexed_segments);
         let excess_bytes = node.count_derived_bytes().saturating_sub(node.config.derived_allowance_bytes);
         node.reads.loader.cache.set_reserved_memory(excess_bytes);
         let status = node.get_status();

@@ -69,6 +69,20 @@ impl WorkingSet {
         }
     }
 
+    /// Keeps the searched chunks of `segments`, in place of which searches may read in-memory indexes.
+    pub(crate) fn renew_segments(&self, segments: &[SegmentId]) {
+        let state = &mut *self.0.lock();
+        for id in segments {
+            let chunks =
+                state.segments.get_mut(id).into_iter().flat_map(|segment| segment.chunks.values_mut());
+            chunks
+                .filter(|chunk| {
+                    chunk.read_count > 1 && chunk.remaining_interval_count > RETAINED_FETCH_INTERVAL_COUNT
+                })
+                .for_each(|chunk| chunk.remaining_interval_count = RETAINED_INTERVAL_COUNT);
+        }
+    }
+
     pub(crate) fn remove_segment(&self, segment: SegmentId) {
         let state = &mut *self.0.lock();
         state.chunk_count -= state.segments.remove(&segment).map_or(0, |segment| segment.chunks.len());

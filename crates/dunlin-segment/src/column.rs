@@ -17,6 +17,7 @@ mod text_builder;
 mod text_search;
 mod token_matcher;
 mod value_index;
+mod words;
 
 pub(crate) use builder::{ColumnBuilder, EncodeOptions, RowSelection};
 pub use dates::OrderedDates;

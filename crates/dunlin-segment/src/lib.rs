@@ -18,6 +18,7 @@ mod document;
 mod filter;
 mod first_values;
 mod footer;
+mod index;
 mod interner;
 mod kernels;
 mod packed;
@@ -46,6 +47,10 @@ pub use filter::{FilterProbe, hash_client_id};
 pub use first_values::{
     NovelRows, classify_string, load_detection_format, parse_iso_date, parse_template_date,
     record_first_values,
+};
+pub use index::{
+    CodedColumn, ExactValue, IndexAccess, IndexBudget, IndexReader, MAX_INDEXED_ROWS, RowFilter,
+    SegmentIndexes,
 };
 pub use packed::PackedArray;
 pub use raw_members::{decode_raw_key, list_first_raw_members, list_raw_members};

@@ -73,7 +73,11 @@ impl Settings {
                 min_relayed_searcher_count: 4,
                 ..CoordinatorConfig::default()
             },
-            searcher: SearcherConfig { view_lease: indexer.view_lease, ..SearcherConfig::default() },
+            searcher: SearcherConfig {
+                builds_indexes_eagerly: true,
+                view_lease: indexer.view_lease,
+                ..SearcherConfig::default()
+            },
             indexer,
         }
     }
@@ -107,6 +111,7 @@ impl Settings {
         };
         let is_distributed = random.draw_bool(0.5);
         let searcher = SearcherConfig {
+            builds_indexes_eagerly: true,
             view_lease,
             result_cache_bytes: random.choose_value([0, 64 << 10, 8 << 20]),
             reader_cache_bytes: random.choose_value([16 << 10, 8 << 20]),

@@ -86,7 +86,7 @@ impl Leaf {
     }
 
     /// For every leaf but a phrase.
-    fn matches_value(&self, value: &Value) -> bool {
+    pub(super) fn matches_value(&self, value: &Value) -> bool {
         match (self, value) {
             (Self::Exists(_), _) => !value.is_missing(),
             (Self::Values(_, values), _) => values.contains(value),
@@ -133,7 +133,7 @@ fn match_converted(leaf: &Leaf, column: ValueColumn, candidates: &Bitmap) -> Bit
 }
 
 /// Whether `value` lies on the `outside` of `bound`.
-fn is_outside(bound: Bound<&Value>, value: &Value, outside: Ordering) -> bool {
+pub(super) fn is_outside(bound: Bound<&Value>, value: &Value, outside: Ordering) -> bool {
     match bound {
         Bound::Unbounded => false,
         Bound::Included(bound) => value.cmp(bound) == outside,

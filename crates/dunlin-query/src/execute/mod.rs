@@ -7,6 +7,7 @@ mod dates;
 mod evaluate;
 mod group;
 mod hits;
+mod indexed;
 mod keys;
 mod leaf;
 mod list_fields;
@@ -26,10 +27,13 @@ use std::ops::Range;
 
 use aggregate::{collect_rows, create_collectors, finish_collectors, load_collectors};
 use dunlin_core::{IndexUuid, RequestLimits, Result, SegmentSummary, TimeRange};
-use dunlin_segment::{Bitmap, ChunkSource, MemoizedChunks, MissingChunks, ReadResult, SegmentReader};
-use evaluate::ScoreMode;
+use dunlin_segment::{
+    Bitmap, ChunkSource, IndexAccess, MemoizedChunks, MissingChunks, ReadResult, SegmentReader,
+};
+use evaluate::{Matches, ScoreMode};
 use group::GroupReader;
 use hits::{HitList, HitReader, Scores};
+use indexed::IndexOutcome;
 use prune::{GroupPruner, LeafScope, find_id_rows};
 use roaring::RoaringBitmap;
 use rows::Rows;
@@ -66,6 +70,8 @@ pub struct SegmentContext<'a> {
     pub time_range: TimeRange,
     pub read_strategy: ReadStrategy,
     pub limits: &'a RequestLimits,
+    /// The segment's in-memory indexes. They never change a result.
+    pub indexes: Option<IndexAccess<'a>>,
 }
 
 /// Which chunks a search names when it lacks some. It never changes a result.
@@ -248,6 +254,21 @@ impl SearchPlan {
                 .as_ref()
                 .is_some_and(|groups| groups.count_ones() <= MAX_PREFETCH_GROUP_COUNT);
 
+        let is_pruned =
+            candidate_groups.as_ref().is_some_and(|groups| 2 * groups.count_ones() <= groups.len());
+        let outcome = match is_pruned {
+            true => IndexOutcome::Unused,
+            false => self.search_indexes(reader.context, segment, chunks)?,
+        };
+        let indexed_rows = match outcome {
+            IndexOutcome::Complete(complete) => {
+                *result = complete;
+                return Ok(());
+            }
+            IndexOutcome::Rows(rows) => Some(rows),
+            IndexOutcome::Unused => None,
+        };
+
         let has_weights =
             !self.aggregations.is_empty() && reader.segment.find_columns(DOC_COUNT_FIELD).next().is_some();
         let (mut collectors, mut states) =
@@ -261,8 +282,10 @@ impl SearchPlan {
         let may_stop_early = self.hits.is_led_by_time && !self.needs_every_row(0);
         // While chunks are missing: the rows that are known to match, and the timestamps that can beat them.
         let (mut known_hit_count, mut accepted_times) = (0, TimeRange::ALL);
-        let mut only_counts =
-            collectors.is_empty() && term_collectors.is_empty() && self.post_filter.is_none();
+        let mut only_counts = collectors.is_empty()
+            && term_collectors.is_empty()
+            && self.post_filter.is_none()
+            && indexed_rows.is_none();
         let get_index = |position| {
             if is_newest_first { group_range.end - 1 - position } else { group_range.start + position }
         };
@@ -286,6 +309,12 @@ impl SearchPlan {
                 && candidate_groups.is_none()
             {
                 break;
+            }
+            let candidates = indexed_rows
+                .as_ref()
+                .map(|rows| rows.extract_group(reader.group.get_first_row(), reader.group.get_row_count()));
+            if candidates.as_ref().is_some_and(|rows| !rows.has_ones()) && self.term_lists.is_empty() {
+                continue;
             }
             let old_miss_count = reader.miss_count;
             if position + 1 < group_range.len() && reader.miss_count == 0 && candidate_groups.is_none() {
@@ -328,7 +357,14 @@ impl SearchPlan {
                 }
                 _ => ScoreMode::Disabled,
             };
-            let matches = reader.evaluate_node(&self.root, BoundField::NONE, &live_rows, score_mode)?;
+            let mut rows = live_rows;
+            candidates.iter().for_each(|candidates| rows.intersect_with(candidates));
+            let matches = match (&indexed_rows, score_mode) {
+                (Some(indexed), ScoreMode::Disabled) if indexed.is_exact => {
+                    Matches { rows, scores: Vec::new() }
+                }
+                _ => reader.evaluate_node(&self.root, BoundField::NONE, &rows, score_mode)?,
+            };
             let match_count = matches.rows.count_ones();
             if match_count == 0 {
                 continue;

@@ -65,7 +65,12 @@ fn open_fixture() -> Segment {
 fn open_segment(path: &str) -> Segment {
     let (summary, bytes): (SegmentSummary, Vec<u8>) = decode_message(&std::fs::read(path).unwrap()).unwrap();
     let built = BuiltSegment { summary, bytes: bytes.into() };
-    Segment { reader: built.open_reader().unwrap(), built, deletes: Default::default() }
+    Segment {
+        reader: built.open_reader().unwrap(),
+        built,
+        deletes: Default::default(),
+        indexes: Default::default(),
+    }
 }
 
 fn merge_segment(segment: Segment, limits: GroupLimits) -> Segment {

@@ -7,8 +7,8 @@ use dunlin_core::*;
 use dunlin_query::*;
 use dunlin_schema::*;
 use dunlin_segment::{
-    BuiltSegment, GroupLimits, InputRow, MergeInput, ReadError, SegmentReader, build_segment_with_limits,
-    merge_segments_with_limits,
+    BuiltSegment, GroupLimits, IndexAccess, IndexBudget, InputRow, MergeInput, ReadError, SegmentIndexes,
+    SegmentReader, build_segment_with_limits, merge_segments_with_limits,
 };
 use roaring::RoaringBitmap;
 use serde_json::Value as Json;
@@ -80,6 +80,23 @@ pub struct Segment {
     pub built: BuiltSegment,
     pub reader: SegmentReader,
     pub deletes: RoaringBitmap,
+    pub indexes: (SegmentIndexes, UnlimitedBudget),
+}
+
+#[derive(Default)]
+pub struct UnlimitedBudget {
+    pub byte_count: std::cell::Cell<usize>,
+}
+
+impl IndexBudget for UnlimitedBudget {
+    fn reserve_bytes(&self, byte_count: usize) -> bool {
+        self.byte_count.update(|total| total + byte_count);
+        true
+    }
+
+    fn release_bytes(&self, byte_count: usize) {
+        self.byte_count.update(|total| total - byte_count);
+    }
 }
 
 impl Segment {
@@ -97,7 +114,7 @@ impl Segment {
         let id = SegmentId { shard: ShardId(documents[0].shard), epoch: Epoch(1), number };
         let built = build_segment_with_limits(id, mapping, rows.collect(), limits).unwrap();
         let deletes = (0..).zip(&documents).filter(|entry| entry.1.is_deleted).map(|entry| entry.0).collect();
-        Self { reader: built.open_reader().unwrap(), built, deletes }
+        Self { reader: built.open_reader().unwrap(), built, deletes, indexes: Default::default() }
     }
 
     pub fn create_context(&self, hit_mode: HitMode) -> SegmentContext<'_> {
@@ -105,6 +122,7 @@ impl Segment {
         static LIMITS: std::sync::LazyLock<RequestLimits> =
             std::sync::LazyLock::new(RequestLimits::create_unlimited);
         SegmentContext {
+            indexes: None,
             limits: &LIMITS,
             time_range: TimeRange::ALL,
             read_strategy: ReadStrategy::default(),
@@ -138,7 +156,7 @@ impl Segment {
 /// One segment for each shard, without the deleted rows.
 pub fn merge_by_shard(segments: &[Segment], mapping: &Mapping, limits: GroupLimits) -> Vec<Segment> {
     let mut inputs: BTreeMap<ShardId, Vec<MergeInput>> = BTreeMap::new();
-    for Segment { built, reader, deletes } in segments {
+    for Segment { built, reader, deletes, .. } in segments {
         let input = MergeInput { reader, source: &built.bytes, deleted_rows: Some(deletes) };
         inputs.entry(built.summary.id.shard).or_default().push(input);
     }
@@ -151,7 +169,12 @@ pub fn merge_by_shard(segments: &[Segment], mapping: &Mapping, limits: GroupLimi
         )
         .unwrap()
         .segment;
-        Segment { reader: built.open_reader().unwrap(), built, deletes: RoaringBitmap::new() }
+        Segment {
+            reader: built.open_reader().unwrap(),
+            built,
+            deletes: RoaringBitmap::new(),
+            indexes: Default::default(),
+        }
     };
     inputs.into_iter().map(merge_inputs).collect()
 }
@@ -159,6 +182,8 @@ pub fn merge_by_shard(segments: &[Segment], mapping: &Mapping, limits: GroupLimi
 pub enum Access<'a> {
     /// Every segment is searched in full, with all of its chunks in memory.
     Plain,
+    /// With in-memory indexes, and without collecting hits from a segment that can have none.
+    Indexed { builds_eagerly: bool },
     /// Segments are skipped or answered from their summary or from `cache` where possible. Otherwise their
     /// chunks are fetched in rounds, and the partial result is serialized.
     Optimized { cache: &'a mut HashMap<(SegmentId, u128), PartialResult>, max_round_count: usize },
@@ -201,6 +226,13 @@ pub fn run_search<'a>(
                 &segment.reader,
                 &segment.built.bytes,
             )?,
+            &mut Access::Indexed { builds_eagerly } => {
+                let Some(hit_mode) = plan.select_hit_mode(summary, &merged) else { continue };
+                let (indexes, budget) = &segment.indexes;
+                let indexes = Some(IndexAccess { indexes, budget, builds_eagerly });
+                let context = SegmentContext { time_range, indexes, ..segment.create_context(hit_mode) };
+                plan.search_segment(&context, &segment.reader, &segment.built.bytes)?
+            }
             Access::Optimized { cache, max_round_count } => {
                 let Some(hit_mode) = plan.select_hit_mode(summary, &merged) else { continue };
                 let is_likely_hit = summary.byte_count % 2 == 0;

@@ -1,5 +1,6 @@
 //! Searches on real segments.
 
+mod column_indexes;
 mod cost;
 mod examples;
 mod field_kinds;

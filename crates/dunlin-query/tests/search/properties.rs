@@ -179,9 +179,11 @@ impl Fixture {
         let mut expected = self.compute_expected(request, previous);
         let mut results = Vec::new();
         for layout in &self.layouts {
-            for access in
-                [&mut Access::Plain, &mut Access::Optimized { cache: &mut self.cache, max_round_count }]
-            {
+            for access in [
+                &mut Access::Plain,
+                &mut Access::Indexed { builds_eagerly: true },
+                &mut Access::Optimized { cache: &mut self.cache, max_round_count },
+            ] {
                 results.push(
                     run_search(
                         request,
@@ -288,7 +290,7 @@ fn find_after_key(result: &SearchResult) -> Option<Vec<Value>> {
     if let BucketKey::Composite(key) = &buckets.last()?.key { Some(key.clone()) } else { None }
 }
 
-fn get_seed_count(default: u64) -> u64 {
+pub fn get_seed_count(default: u64) -> u64 {
     std::env::var("DUNLIN_SEED_COUNT").map_or(default, |text| text.parse().unwrap())
 }
 

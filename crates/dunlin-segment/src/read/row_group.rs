@@ -297,6 +297,12 @@ impl<'a> RowGroup<'a> {
         })
     }
 
+    /// The stored size of `column` without its postings. Reads no chunk.
+    pub fn count_column_bytes(&self, column: ColumnId) -> u64 {
+        let sections = self.find_column(column).map_or(&[][..], |(location, _)| &location.sections[..2]);
+        sections.iter().map(|section| u64::from(section.length)).sum()
+    }
+
     /// Whether the column is text with variables, whose strings may all differ. Reads no chunk.
     pub fn has_variables(&self, column: ColumnId) -> bool {
         self.find_column(column).is_some_and(|(location, _)| location.sections[1].length > 0)
@@ -354,6 +360,15 @@ impl<'a> RowGroup<'a> {
     pub fn read_strings(&self, column: ColumnId) -> ReadResult<Option<StringColumn<'a>>> {
         let Some((location, ValueType::String)) = self.find_column(column) else { return Ok(None) };
         self.read_string_sections([location.sections[0], location.sections[1]]).map(Some)
+    }
+
+    /// As [`Self::read_strings`], but text has only its tokens without a digit.
+    pub(crate) fn read_strings_without_variables(
+        &self,
+        column: ColumnId,
+    ) -> ReadResult<Option<StringColumn<'a>>> {
+        let Some((location, ValueType::String)) = self.find_column(column) else { return Ok(None) };
+        self.read_string_sections([location.sections[0], SectionLocation::default()]).map(Some)
     }
 
     /// `None` if the group has none for `column`. They can be read in the same round as the column.

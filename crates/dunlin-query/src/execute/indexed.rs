@@ -1,0 +1,348 @@
+//! Evaluates a query on a segment's in-memory indexes, without opening its row groups.
+//!
+//! Invariant: a clause that no index answers matches every row, and makes the filter inexact. An inexact filter is
+//! a superset of the matches, which the scan then tests.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use dunlin_core::{
+    Result, check_step, convert_from_milliseconds, convert_to_milliseconds, is_step_interrupted,
+};
+use dunlin_date::Rounding;
+use dunlin_segment::{
+    Bitmap, ChunkSource, CodedColumn, ColumnInfo, ExactValue, IndexReader, MAX_INDEXED_ROWS, MissingChunks,
+    Number, ReadResult, RowFilter, SegmentReader, ValueType,
+};
+
+use super::evaluate::visit_selected_fields;
+use super::leaf::is_outside;
+use super::{HitMode, SegmentContext};
+use crate::conversion::Conversion;
+use crate::partial::{PartialAggregation, get_list_heap_size, normalize_counts};
+use crate::plan::aggregation::{AggregationPlan, DOC_COUNT_FIELD, Operation};
+use crate::plan::field::Source;
+use crate::plan::node::{BoolNode, BoundField, Leaf, Node, SelectedFields, ValueRanges};
+use crate::{PartialResult, SearchPlan, Value};
+
+/// A leaf with more values or ranges is scanned, since each costs a look-up and a union.
+const MAX_RANGE_COUNT: usize = 16;
+/// A leaf is tested on each entry of a dictionary of up to this many. The scan narrows larger ones by substring.
+const MAX_TESTED_ENTRY_COUNT: u32 = 256;
+
+pub(super) enum IndexOutcome {
+    Complete(PartialResult),
+    Rows(IndexedRows),
+    Unused,
+}
+
+pub(super) struct IndexedRows {
+    /// A bit for each row of the segment.
+    rows: Bitmap,
+    /// Otherwise `rows` is a superset of the matches.
+    pub is_exact: bool,
+}
+
+impl IndexedRows {
+    /// A bit for each row of a group.
+    pub fn extract_group(&self, first_row: u32, row_count: u32) -> Bitmap {
+        let (words, shift) = (&self.rows.as_words()[first_row as usize / 64..], first_row % 64);
+        let get_word = |index: usize| u128::from(words.get(index).copied().unwrap_or(0));
+        let shift_word = |index| ((get_word(index + 1) << 64 | get_word(index)) >> shift) as u64;
+        Bitmap::from_words((0..row_count.div_ceil(64) as usize).map(shift_word).collect(), row_count)
+    }
+}
+
+struct FilterResolver<'a> {
+    reader: &'a IndexReader<'a>,
+    unresolved_count: usize,
+}
+
+impl FilterResolver<'_> {
+    fn record_unresolved(&mut self) -> RowFilter {
+        self.unresolved_count += 1;
+        RowFilter::default()
+    }
+
+    fn resolve_node(&mut self, node: &Node, field: BoundField) -> Result<RowFilter> {
+        check_step(256)?;
+        let (reader, mut union) = (self.reader, RowFilter::create_empty());
+        match (node, field.source) {
+            (Node::All(_), _) => return Ok(RowFilter::default()),
+            (Node::None, _) => {}
+            (Node::ConstantScore(node) | Node::Boost(node, _), _) => return self.resolve_node(node, field),
+            (Node::Bool(node), _) => return self.resolve_bool(node, field),
+            (Node::DisMax { nodes, .. }, _) => return self.resolve_union(nodes, field),
+            (Node::Fields { selectors, .. }, _) => {
+                // Indexes of every column would cost more than the scans that they save.
+                if selectors.iter().any(|selector| matches!(selector.fields, SelectedFields::Pattern(_))) {
+                    return Ok(self.record_unresolved());
+                }
+                for selector in selectors {
+                    visit_selected_fields(selector, reader.segment, |field, node| {
+                        union = reader
+                            .unite_filters(std::mem::take(&mut union), self.resolve_node(node, field)?)?;
+                        Ok(())
+                    })?;
+                }
+            }
+            (Node::Leaf(leaf), Source::Columns(path)) => {
+                for column in
+                    reader.segment.find_columns(path).filter(|column| leaf.reads_type(column.value_type))
+                {
+                    let filter = self.resolve_leaf(leaf, column)?.unwrap_or_else(|| self.record_unresolved());
+                    union = reader.unite_filters(union, filter)?;
+                }
+            }
+            _ => return Ok(self.record_unresolved()),
+        }
+        Ok(union)
+    }
+
+    fn resolve_union(&mut self, nodes: &[Node], field: BoundField) -> Result<RowFilter> {
+        nodes.iter().try_fold(RowFilter::create_empty(), |union, node| {
+            self.reader.unite_filters(union, self.resolve_node(node, field)?)
+        })
+    }
+
+    fn resolve_bool(&mut self, node: &BoolNode, field: BoundField) -> Result<RowFilter> {
+        let mut filter = RowFilter::default();
+        for clause in node.filter.iter().chain(&node.must) {
+            filter.intersect_with(self.resolve_node(clause, field)?);
+            if filter.is_empty() {
+                return Ok(filter);
+            }
+        }
+        if node.min_should_count > 0 {
+            self.unresolved_count += usize::from(node.min_should_count > 1);
+            filter.intersect_with(self.resolve_union(&node.should, field)?);
+        }
+        for clause in &node.must_not {
+            let old_unresolved_count = self.unresolved_count;
+            let excluded = self.resolve_node(clause, field)?;
+            if self.unresolved_count == old_unresolved_count {
+                filter.intersect_with(self.reader.invert_filter(excluded)?);
+            }
+        }
+        Ok(filter)
+    }
+
+    /// Whether `column` has over 4 bytes per row if it has strings, or else over 2, and no stored postings.
+    fn has_many_values(&self, column: ColumnInfo) -> bool {
+        let group = self.reader.segment.get_group(0, self.reader.chunks);
+        group.has_many_codes(column.id)
+            && (column.value_type != ValueType::String
+                || group.count_column_bytes(column.id) > 4 * u64::from(group.get_row_count()))
+    }
+
+    fn resolve_leaf(&self, leaf: &Leaf, column: ColumnInfo) -> Result<Option<RowFilter>> {
+        let (reader, conversion) = (self.reader, leaf.get_conversion());
+        Ok(match (leaf, column.value_type) {
+            (Leaf::Keyword { text, .. }, ValueType::String) if self.has_many_values(column) => {
+                reader.select_exact(column.id, ExactValue::String(text))?
+            }
+            (Leaf::Keyword { text, .. }, ValueType::String) => {
+                reader.find_values(column)?.map(|values| values.select_string(text))
+            }
+            (Leaf::Phrase(phrase), _) => {
+                let tokens = phrase.tests.iter().map(|test| test.get_exact_token());
+                if phrase.slop > 0 || phrase.unsplit.is_some() || tokens.clone().any(|token| token.is_none())
+                {
+                    None
+                } else if let Some(encoded) = CodedColumn::encode_phrase(tokens.flatten()) {
+                    reader.find_words(column.id)?.map(|words| words.select_phrase(&encoded))
+                } else {
+                    self.test_strings(column, |text| phrase.has_occurrence(text))?
+                }
+            }
+            (_, ValueType::String) if !conversion.has_32_bit_floats() => {
+                let mut value = Value::Missing;
+                self.test_strings(column, |text| {
+                    conversion.convert_string(text, &mut value);
+                    leaf.matches_value(&value)
+                })?
+            }
+            (Leaf::Values(_, values), value_type)
+                if value_type != ValueType::String
+                    && conversion.preserves_order()
+                    && conversion.get_number_text_conversion().is_none()
+                    && values.points.len() + values.ranges.len() <= MAX_RANGE_COUNT =>
+            {
+                if value_type == ValueType::Integer
+                    && values.ranges.is_empty()
+                    && self.has_many_values(column)
+                {
+                    self.resolve_integers(column, conversion, &values.points)?
+                } else {
+                    self.resolve_number_ranges(column, conversion, values)?
+                }
+            }
+            _ => None,
+        })
+    }
+
+    fn test_strings(
+        &self,
+        column: ColumnInfo,
+        mut predicate: impl FnMut(&str) -> bool,
+    ) -> Result<Option<RowFilter>> {
+        if self.reader.segment.get_group(0, self.reader.chunks).has_many_codes(column.id) {
+            return Ok(None);
+        }
+        let values = self.reader.find_values(column)?;
+        Ok(values.filter(|values| values.get_code_count() <= MAX_TESTED_ENTRY_COUNT).map(|values| {
+            values.select_strings(|text| !is_step_interrupted(1 + text.len()) && predicate(text))
+        }))
+    }
+
+    fn resolve_integers(
+        &self,
+        column: ColumnInfo,
+        conversion: &Conversion,
+        points: &[Value],
+    ) -> Result<Option<RowFilter>> {
+        let mut union = RowFilter::create_empty();
+        for point in points {
+            let integer = match point {
+                Value::Integer(integer) => *integer,
+                _ => point.to_f64().unwrap_or(0.0) as i64,
+            };
+            let compare_integer = |integer| conversion.convert_number(Number::Integer(integer)).cmp(point);
+            // A conversion that rounds gives several integers the same value.
+            if !compare_integer(integer.saturating_sub(1)).is_lt()
+                || !compare_integer(integer.saturating_add(1)).is_gt()
+            {
+                return Ok(None);
+            } else if compare_integer(integer).is_eq() {
+                let Some(rows) = self.reader.select_exact(column.id, ExactValue::Integer(integer))? else {
+                    return Ok(None);
+                };
+                union = self.reader.unite_filters(union, rows)?;
+            }
+        }
+        Ok(Some(union))
+    }
+
+    fn resolve_number_ranges(
+        &self,
+        column: ColumnInfo,
+        conversion: &Conversion,
+        ranges: &ValueRanges,
+    ) -> Result<Option<RowFilter>> {
+        let Some(values) = self.reader.find_values(column)? else { return Ok(None) };
+        if conversion.has_32_bit_floats()
+            && values.list_extremes().any(|number| (number.to_f64() as f32).is_infinite())
+        {
+            return Ok(None);
+        }
+        let add_range = |union, (lower, upper)| {
+            let filter = values.clone().select_numbers(
+                |number| is_outside(lower, &conversion.convert_number(number), Ordering::Less),
+                |number| is_outside(upper, &conversion.convert_number(number), Ordering::Greater),
+            );
+            self.reader.unite_filters(union, filter)
+        };
+        ranges.list_ranges().try_fold(RowFilter::create_empty(), add_range).map(Some)
+    }
+}
+
+/// The first row of each bucket of the searched rows, and the bucket's start in milliseconds.
+fn list_buckets(
+    reader: &IndexReader,
+    groups: Range<usize>,
+    rounding: &Rounding,
+) -> ReadResult<(Vec<u32>, Vec<i64>)> {
+    let (mut first_rows, mut start_times, mut next_start) = (Vec::new(), Vec::new(), i64::MIN);
+    for group in groups.map(|index| reader.segment.get_group(index, reader.chunks)) {
+        let (first_row, time_range) = (group.get_first_row(), group.get_time_range());
+        let end_row = group.get_row_count().min(reader.rows.end.saturating_sub(first_row));
+        let (mut row, mut timestamps) = (reader.rows.start.saturating_sub(first_row), None);
+        while row < end_row && next_start <= convert_to_milliseconds(time_range.end) {
+            let mut time = convert_to_milliseconds(time_range.start);
+            if row > 0 || time < next_start {
+                let timestamps = match &timestamps {
+                    Some(timestamps) => timestamps,
+                    None => timestamps.insert(group.read_timestamps()?),
+                };
+                if time < next_start {
+                    row = row.max(timestamps.count_values_below(convert_from_milliseconds(next_start)));
+                }
+                if row >= end_row {
+                    break;
+                }
+                time = convert_to_milliseconds(timestamps.get_i64(row));
+            }
+            first_rows.push(first_row + row);
+            start_times.push(rounding.round_down(time));
+            (row, next_start) = (row + 1, rounding.next_bucket(time));
+        }
+    }
+    Ok((first_rows, start_times))
+}
+
+impl SearchPlan {
+    /// Requests no chunk: if one is missing, the scan names it.
+    pub(super) fn search_indexes(
+        &self,
+        context: &SegmentContext,
+        segment: &SegmentReader,
+        chunks: &dyn ChunkSource,
+    ) -> Result<IndexOutcome> {
+        let Some(access) = context.indexes.filter(|_| context.summary.row_count <= MAX_INDEXED_ROWS) else {
+            return Ok(IndexOutcome::Unused);
+        };
+        let time_range = self.time_range.intersect(context.time_range);
+        let rows = match time_range.covers(context.summary.time_range) {
+            true => Some(0..context.summary.row_count),
+            false => MissingChunks::default().record(segment.find_row_range(chunks, time_range))?,
+        };
+        let Some(rows) = rows.filter(|rows| !rows.is_empty()) else { return Ok(IndexOutcome::Unused) };
+        let reader = &IndexReader { access, segment, chunks, rows };
+        let mut resolver = FilterResolver { reader, unresolved_count: 0 };
+        let mut filter = resolver.resolve_node(&self.root, BoundField::NONE)?;
+        let is_exact = resolver.unresolved_count == 0;
+        if filter.is_empty() && self.term_lists.is_empty() {
+            return Ok(IndexOutcome::Complete(PartialResult::default()));
+        }
+        let only_counts = is_exact
+            && (context.hit_mode == HitMode::Skip || self.hits.limit == 0)
+            && self.post_filter.is_none()
+            && self.term_lists.is_empty();
+        let buckets = match &self.aggregations[..] {
+            [] if only_counts => Some((vec![reader.rows.start], Vec::new())),
+            [AggregationPlan { operation: Operation::TimeHistogram(rounding), children, .. }]
+                if only_counts
+                    && children.is_empty()
+                    && segment.find_columns(DOC_COUNT_FIELD).next().is_none() =>
+            {
+                MissingChunks::default().record(list_buckets(
+                    reader,
+                    segment.find_groups(time_range),
+                    rounding,
+                ))?
+            }
+            _ => None,
+        };
+        let Some((mut bounds, start_times)) = buckets.filter(|buckets| !buckets.0.is_empty()) else {
+            return Ok(match filter.is_full() {
+                true => IndexOutcome::Unused,
+                false => IndexOutcome::Rows(IndexedRows { rows: reader.find_rows(filter)?, is_exact }),
+            });
+        };
+        if let Some(deletes) = context.deletes {
+            let deleted_rows = RowFilter::from_rows(deletes.range(reader.rows.clone()).collect());
+            filter.intersect_with(reader.invert_filter(deleted_rows)?);
+        }
+        bounds.push(reader.rows.end);
+        let counts = reader.count_rows(filter, &bounds)?.into_iter().map(u64::from);
+        let mut result = PartialResult { total: counts.clone().sum(), ..PartialResult::default() };
+        let mut time_counts: Vec<_> =
+            start_times.into_iter().zip(counts).filter(|bucket| bucket.1 > 0).collect();
+        if !time_counts.is_empty() {
+            normalize_counts(&mut time_counts);
+            result.aggregations = vec![PartialAggregation::TimeCounts(time_counts)];
+            result.aggregation_bytes = get_list_heap_size(&result.aggregations);
+        }
+        Ok(IndexOutcome::Complete(result))
+    }
+}

@@ -1,0 +1,244 @@
+//! Holds the in-memory indexes of segments within a memory limit. See `journal/column-indexes.md`.
+//!
+//! Invariant: a full cache refuses builds. It evicts only idle segments, and those of a tenant that holds more than
+//! the builder would. So a working set that does not fit is never rebuilt in a cycle.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use dunlin_core::{HashMap, MonotonicTime, SegmentId};
+use dunlin_segment::{IndexAccess, IndexBudget, SegmentIndexes};
+use parking_lot::RwLock;
+
+use crate::SearcherConfig;
+
+/// A smaller segment is scanned about as fast as its indexes are opened.
+const MIN_INDEXED_ROWS: u32 = 1_024;
+/// The table entries and the scan counters of one segment.
+const SEGMENT_OVERHEAD_BYTES: usize = 1_024;
+/// The working set forgets a chunk that no search reads for 5 minutes, and a new replica would then not load it. So
+/// the chunks of an indexed segment are renewed at this interval.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+
+struct IndexedSegment {
+    id: SegmentId,
+    /// The first one to search the segment. It is charged for all of its indexes.
+    tenant: u64,
+    /// `State::interval_number` at the last search.
+    last_interval_number: AtomicU64,
+    indexes: SegmentIndexes,
+}
+
+#[derive(Default)]
+struct TenantUsage {
+    byte_count: usize,
+    /// The lowest id of a shard is its oldest segment.
+    segment_bytes: BTreeMap<SegmentId, usize>,
+}
+
+#[derive(Default)]
+struct State {
+    segments: HashMap<SegmentId, Arc<IndexedSegment>>,
+    tenants: BTreeMap<u64, TenantUsage>,
+    byte_count: usize,
+    interval_number: u64,
+    interval_start_time: MonotonicTime,
+}
+
+impl State {
+    fn remove_segment(&mut self, id: SegmentId) -> Option<()> {
+        let tenant = self.segments.remove(&id)?.tenant;
+        let usage = self.tenants.get_mut(&tenant)?;
+        let byte_count = usage.segment_bytes.remove(&id)?;
+        usage.byte_count -= byte_count;
+        self.byte_count -= byte_count;
+        if usage.segment_bytes.is_empty() {
+            self.tenants.remove(&tenant);
+        }
+        Some(())
+    }
+
+    fn reserve_bytes(&mut self, segment: &IndexedSegment, byte_count: usize, capacity_bytes: usize) -> bool {
+        let new_tenant_bytes =
+            self.tenants.get(&segment.tenant).map_or(0, |usage| usage.byte_count) + byte_count;
+        while self.byte_count + byte_count > capacity_bytes {
+            let largest = self.tenants.values().max_by_key(|usage| usage.byte_count);
+            let victim = largest.and_then(|usage| {
+                let (&id, victim_bytes) = usage.segment_bytes.first_key_value()?;
+                (usage.byte_count - victim_bytes >= new_tenant_bytes).then_some(id)
+            });
+            if victim.and_then(|id| self.remove_segment(id)).is_none() {
+                return false;
+            }
+        }
+        let usage = self.tenants.entry(segment.tenant).or_default();
+        *usage.segment_bytes.entry(segment.id).or_default() += byte_count;
+        usage.byte_count += byte_count;
+        self.byte_count += byte_count;
+        true
+    }
+
+    fn contains_segment(&self, segment: &Arc<IndexedSegment>) -> bool {
+        self.segments.get(&segment.id).is_some_and(|current| Arc::ptr_eq(current, segment))
+    }
+}
+
+pub(crate) struct ColumnIndexCache {
+    state: RwLock<State>,
+    capacity_bytes: usize,
+    builds_eagerly: bool,
+}
+
+/// One search's reference to the indexes of a segment.
+pub(crate) struct IndexHandle<'a> {
+    cache: &'a ColumnIndexCache,
+    segment: Arc<IndexedSegment>,
+}
+
+impl ColumnIndexCache {
+    pub(crate) fn new(config: &SearcherConfig) -> Self {
+        let (capacity_bytes, builds_eagerly) =
+            (config.run_cache_bytes as usize, config.builds_indexes_eagerly);
+        Self { state: RwLock::default(), capacity_bytes, builds_eagerly }
+    }
+
+    pub(crate) fn count_bytes(&self) -> u64 {
+        self.state.read().byte_count as u64
+    }
+
+    /// `None` if the segment is too small, or the cache is full.
+    pub(crate) fn open_segment(&self, id: SegmentId, row_count: u32, tenant: u64) -> Option<IndexHandle<'_>> {
+        if self.capacity_bytes == 0 || row_count < MIN_INDEXED_ROWS && !self.builds_eagerly {
+            return None;
+        }
+        let find_segment = |state: &State| {
+            let segment = state.segments.get(&id)?.clone();
+            segment.last_interval_number.store(state.interval_number, Ordering::Relaxed);
+            Some(IndexHandle { cache: self, segment })
+        };
+        if let Some(handle) = find_segment(&self.state.read()) {
+            return Some(handle);
+        }
+        let state = &mut *self.state.write();
+        let (last_interval_number, indexes) = Default::default();
+        let segment = IndexedSegment { id, tenant, last_interval_number, indexes };
+        if !state.segments.contains_key(&id)
+            && state.reserve_bytes(&segment, SEGMENT_OVERHEAD_BYTES, self.capacity_bytes)
+        {
+            state.segments.insert(id, Arc::new(segment));
+        }
+        find_segment(state)
+    }
+
+    pub(crate) fn remove_segment(&self, id: SegmentId) {
+        self.state.write().remove_segment(id);
+    }
+
+    /// Once per `RENEWAL_INTERVAL`, removes the idle segments and returns those that were searched in it.
+    pub(crate) fn expire_segments(&self, now: MonotonicTime) -> Vec<SegmentId> {
+        let state = &mut *self.state.write();
+        if now - state.interval_start_time < RENEWAL_INTERVAL {
+            return Vec::new();
+        }
+        let (mut searched_ids, mut idle_ids) = (Vec::new(), Vec::new());
+        for segment in state.segments.values() {
+            match (state.interval_number - segment.last_interval_number.load(Ordering::Relaxed)) as u32 {
+                0 => searched_ids.push(segment.id),
+                interval_count if RENEWAL_INTERVAL * interval_count >= IDLE_TIMEOUT => {
+                    idle_ids.push(segment.id)
+                }
+                _ => {}
+            }
+        }
+        idle_ids.into_iter().for_each(|id| _ = state.remove_segment(id));
+        (state.interval_number, state.interval_start_time) = (state.interval_number + 1, now);
+        searched_ids
+    }
+}
+
+impl IndexHandle<'_> {
+    pub(crate) fn get_access(&self) -> IndexAccess<'_> {
+        IndexAccess {
+            indexes: &self.segment.indexes,
+            budget: self,
+            builds_eagerly: self.cache.builds_eagerly,
+        }
+    }
+}
+
+impl IndexBudget for IndexHandle<'_> {
+    fn reserve_bytes(&self, byte_count: usize) -> bool {
+        let mut state = self.cache.state.write();
+        state.contains_segment(&self.segment)
+            && state.reserve_bytes(&self.segment, byte_count, self.cache.capacity_bytes)
+    }
+
+    fn release_bytes(&self, byte_count: usize) {
+        let state = &mut *self.cache.state.write();
+        if state.contains_segment(&self.segment)
+            && let Some(usage) = state.tenants.get_mut(&self.segment.tenant)
+            && let Some(segment_bytes) = usage.segment_bytes.get_mut(&self.segment.id)
+        {
+            *segment_bytes -= byte_count;
+            usage.byte_count -= byte_count;
+            state.byte_count -= byte_count;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CAPACITY_BYTES: u64 = 1 << 20;
+
+    fn create_cache() -> ColumnIndexCache {
+        ColumnIndexCache::new(&SearcherConfig {
+            run_cache_bytes: CAPACITY_BYTES,
+            ..SearcherConfig::default()
+        })
+    }
+
+    /// Tries to fill a 64th of the cache for each of `numbers`, and returns the number of successes.
+    fn reserve_segments(cache: &ColumnIndexCache, tenant: u64, numbers: std::ops::Range<u64>) -> usize {
+        let reserve_segment = |&number: &u64| {
+            let handle =
+                cache.open_segment(SegmentId { number, ..SegmentId::default() }, MIN_INDEXED_ROWS, tenant);
+            let is_reserved = handle.is_some_and(|handle| handle.reserve_bytes(15 << 10));
+            assert!(cache.count_bytes() <= CAPACITY_BYTES);
+            is_reserved
+        };
+        numbers.filter(reserve_segment).count()
+    }
+
+    #[test]
+    fn full_cache_refuses_builds_and_gives_each_tenant_its_share() {
+        let cache = create_cache();
+        assert_eq!(reserve_segments(&cache, 1, 0..200), 64);
+        assert_eq!(reserve_segments(&cache, 2, 200..220), 20);
+        assert_eq!(reserve_segments(&cache, 1, 300..900), 0);
+        assert_eq!(reserve_segments(&cache, 2, 900..999), 12);
+        assert_eq!(cache.state.read().tenants[&1].byte_count as u64, CAPACITY_BYTES / 2);
+    }
+
+    #[test]
+    fn idle_and_removed_segments_release_their_bytes() {
+        let (cache, id) = (create_cache(), SegmentId::default());
+        reserve_segments(&cache, 1, 0..10);
+        for interval_count in 1..=31 {
+            cache.open_segment(id, MIN_INDEXED_ROWS, 1);
+            let searched_ids =
+                cache.expire_segments(MonotonicTime::default() + RENEWAL_INTERVAL * interval_count);
+            assert_eq!(searched_ids.len(), if interval_count == 1 { 10 } else { 1 });
+        }
+        assert_eq!(cache.count_bytes(), 16 << 10);
+        let handle = cache.open_segment(id, MIN_INDEXED_ROWS, 1).unwrap();
+        cache.remove_segment(id);
+        handle.release_bytes(100);
+        assert!(!handle.reserve_bytes(1));
+        assert_eq!(cache.count_bytes(), 0);
+    }
+}

@@ -1,0 +1,40 @@
+//! The tokens of a string column that have no digit. Reading them needs no variables.
+
+use super::StringColumn;
+use super::strings::Entries;
+use crate::PackedArray;
+use crate::analyzer::{convert_to_lowercase_bytes, has_digit};
+
+impl<'a> StringColumn<'a> {
+    /// A code by value index, and the number of codes. Values with equal codes have equal words.
+    pub(crate) fn get_word_codes(&self) -> Option<(PackedArray<'a>, u32)> {
+        match (self.get_ordinals(), &self.entries) {
+            (Some(ordinals), _) => Some((ordinals, self.get_entry_count())),
+            (None, Entries::Text(text)) => Some((text.template_ids, text.template_offsets.get_range_count())),
+            _ => None,
+        }
+    }
+
+    /// Calls `visit` with each analyzed token of an entry, or with `None` if it has a digit.
+    pub(crate) fn visit_words(
+        &self,
+        ordinal: u32,
+        buffer: &mut Vec<u8>,
+        mut visit: impl FnMut(Option<&[u8]>),
+    ) {
+        let Entries::Text(text) = &self.entries else {
+            return crate::tokenize(self.get_entry(ordinal, buffer), |token, _| {
+                visit(Some(token.as_bytes()).filter(|token| !has_digit(token)))
+            });
+        };
+        let mut lowercase = String::new();
+        for element in text.get_element_range(text.template_ids.get_u32(ordinal)) {
+            let piece = text.elements.get_u32(element);
+            if piece < text.get_word_count() {
+                visit(Some(convert_to_lowercase_bytes(text.split_word(piece).1, &mut lowercase)));
+            } else if text.is_placeholder(piece) {
+                visit(None);
+            }
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! In-memory indexes that span all row groups of a segment, built on demand. See `journal/column-indexes.md`.
+//!
+//! Invariant: an index is a function of the segment's bytes only, so deletes and mappings never invalidate it. A
+//! build reads only chunks that are in memory, and never requests one.
+
+mod coded_column;
+mod hashed_postings;
+mod postings;
+mod row_filter;
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use dunlin_core::Result;
+
+pub use self::coded_column::CodedColumn;
+pub use self::hashed_postings::ExactValue;
+use self::hashed_postings::HashedPostings;
+use self::postings::CodePostings;
+pub use self::row_filter::RowFilter;
+use crate::{ChunkSource, ColumnId, ColumnInfo, PackedArray, ReadError, ReadResult, SegmentReader};
+
+/// A larger segment has no indexes: a build would hold too much temporary memory.
+pub const MAX_INDEXED_ROWS: u32 = 1 << 22;
+/// Reserved before a build, so that a full budget costs no build. Most indexes are smaller.
+const RESERVED_BYTES_PER_ROW: usize = 5;
+/// Bounds the scan counters and indexes of one segment.
+const MAX_SLOT_COUNT: usize = 256;
+
+/// The memory limit of the indexes of one segment.
+pub trait IndexBudget {
+    /// Returns false, having reserved nothing, if `byte_count` does not fit.
+    fn reserve_bytes(&self, byte_count: usize) -> bool;
+    fn release_bytes(&self, byte_count: usize);
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum IndexKey {
+    Values(ColumnId),
+    Words(ColumnId),
+    HashedPostings(ColumnId),
+    /// Of the coded column in this slot.
+    Postings(u16),
+    /// The codes of the column in the second slot, in the order of the postings of the first.
+    Projection(u16, u16),
+}
+
+impl IndexKey {
+    /// The cost of the build, in scans of the whole segment.
+    fn get_build_cost(self) -> u64 {
+        match self {
+            Self::Values(_) | Self::HashedPostings(_) => 8,
+            Self::Words(_) | Self::Postings(_) => 4,
+            Self::Projection(..) => 3,
+        }
+    }
+}
+
+type SharedIndex = Arc<dyn std::any::Any + Send + Sync>;
+
+enum Slot {
+    Counting {
+        scanned_row_count: u64,
+    },
+    /// The build is in progress, or the column does not allow this index.
+    Unavailable,
+    Built(SharedIndex),
+}
+
+/// The indexes of one segment, and the scans that each absent one would have saved.
+#[derive(Default)]
+pub struct SegmentIndexes(Mutex<(Vec<IndexKey>, Vec<Slot>)>);
+
+impl SegmentIndexes {
+    fn lock_slots(&self) -> MutexGuard<'_, (Vec<IndexKey>, Vec<Slot>)> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct IndexAccess<'a> {
+    pub indexes: &'a SegmentIndexes,
+    pub budget: &'a dyn IndexBudget,
+    /// For tests: an index is built at its first use.
+    pub builds_eagerly: bool,
+}
+
+trait HeapSize {
+    fn get_heap_size(&self) -> usize;
+}
+
+/// Owns the bytes of a [`PackedArray`].
+struct PackedCodes {
+    /// Has 64 codes of padding, so that a scan from any position covers whole words.
+    bytes: Vec<u8>,
+    padded_length: u32,
+    width: u8,
+}
+
+impl PackedCodes {
+    fn new(codes: &[u32], code_count: u32) -> Self {
+        let width =
+            [1 << 8, 1 << 16].iter().position(|&limit| code_count <= limit).map_or(4, |index| index + 1);
+        let padded_length = codes.len() + 64;
+        let mut bytes = Vec::with_capacity(padded_length * width);
+        match width {
+            1 => bytes.extend(codes.iter().map(|&code| code as u8)),
+            2 => bytes.extend(codes.iter().flat_map(|&code| (code as u16).to_le_bytes())),
+            _ => bytes.extend(codes.iter().flat_map(|&code| code.to_le_bytes())),
+        }
+        bytes.resize(padded_length * width, 0);
+        Self { bytes, padded_length: padded_length as u32, width: width as u8 }
+    }
+
+    fn get_array(&self) -> PackedArray<'_> {
+        PackedArray::new(&self.bytes, self.padded_length, self.width)
+    }
+}
+
+impl HeapSize for PackedCodes {
+    fn get_heap_size(&self) -> usize {
+        self.bytes.capacity()
+    }
+}
+
+/// One search's use of the indexes of one segment.
+pub struct IndexReader<'a> {
+    pub access: IndexAccess<'a>,
+    /// It has at most [`MAX_INDEXED_ROWS`] rows.
+    pub segment: &'a SegmentReader,
+    pub chunks: &'a dyn ChunkSource,
+    /// The searched rows. Every [`RowFilter`] of this reader is a subset.
+    pub rows: Range<u32>,
+}
+
+impl IndexReader<'_> {
+    fn get_row_count(&self) -> u32 {
+        self.segment.get_summary().row_count
+    }
+
+    /// The scanned rows at which `key` is built: between one scan and twice its cost, by a hash of the segment's id.
+    /// With one threshold, a single search would build the indexes of all its segments.
+    fn compute_build_threshold(&self, key: IndexKey) -> u64 {
+        let (id, row_count) = (self.segment.get_summary().id, u64::from(self.get_row_count()));
+        let fraction = (id.number ^ u64::from(id.shard.0) << 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
+        row_count + 1 + row_count * 2 * (key.get_build_cost() - 1) * fraction / 256
+    }
+
+    /// Returns `None`, and counts a scan, if the index is absent and not yet worth its cost. `build` gets the index's
+    /// slot, and returns `None` if the column does not allow the index.
+    fn find_index<Index: HeapSize + Send + Sync + 'static>(
+        &self,
+        key: IndexKey,
+        build: impl FnOnce(u16) -> ReadResult<Option<Index>>,
+    ) -> Result<Option<Arc<Index>>> {
+        let IndexAccess { indexes, budget, builds_eagerly } = self.access;
+        let position = {
+            let (keys, slots) = &mut *indexes.lock_slots();
+            let position = keys.iter().position(|other| *other == key).unwrap_or(keys.len());
+            if position == MAX_SLOT_COUNT {
+                return Ok(None);
+            } else if position == keys.len() {
+                keys.push(key);
+                slots.push(Slot::Counting { scanned_row_count: 0 });
+            }
+            match &mut slots[position] {
+                Slot::Built(index) => return Ok(index.clone().downcast().ok()),
+                Slot::Unavailable => return Ok(None),
+                Slot::Counting { scanned_row_count } => {
+                    *scanned_row_count += self.rows.len() as u64;
+                    if !builds_eagerly && *scanned_row_count < self.compute_build_threshold(key) {
+                        return Ok(None);
+                    }
+                }
+            }
+            slots[position] = Slot::Unavailable;
+            position
+        };
+        let (mut slot, mut result) = (Slot::Counting { scanned_row_count: 0 }, Ok(None));
+        let mut reserved_bytes = RESERVED_BYTES_PER_ROW * self.get_row_count() as usize;
+        if budget.reserve_bytes(reserved_bytes) {
+            match build(position as u16) {
+                Ok(Some(index)) => {
+                    let byte_count = size_of::<Index>() + index.get_heap_size();
+                    if byte_count <= reserved_bytes || budget.reserve_bytes(byte_count - reserved_bytes) {
+                        reserved_bytes = reserved_bytes.saturating_sub(byte_count);
+                        let index = Arc::new(index);
+                        (slot, result) = (Slot::Built(index.clone()), Ok(Some(index)));
+                    }
+                }
+                Ok(None) => slot = Slot::Unavailable,
+                Err(ReadError::NeedChunks(_)) => {}
+                Err(ReadError::Failed(error)) => result = Err(error),
+            }
+            budget.release_bytes(reserved_bytes);
+        }
+        indexes.lock_slots().1[position] = slot;
+        result
+    }
+
+    /// `column` with a code for each distinct value.
+    pub fn find_values(&self, column: ColumnInfo) -> Result<Option<Arc<CodedColumn>>> {
+        self.find_index(IndexKey::Values(column.id), |slot| CodedColumn::from_values(self, column, slot))
+    }
+
+    /// The string `column` with a code for each distinct sequence of tokens, in which all tokens with a digit are equal.
+    pub fn find_words(&self, column: ColumnId) -> Result<Option<Arc<CodedColumn>>> {
+        self.find_index(IndexKey::Words(column), |slot| CodedColumn::from_words(self, column, slot))
+    }
+
+    /// The rows that have `value` in `column`, which has its type and may have any number of distinct values.
+    pub fn select_exact(&self, column: ColumnId, value: ExactValue) -> Result<Option<RowFilter>> {
+        let build = |_| HashedPostings::build(self, column);
+        let Some(postings) = self.find_index(IndexKey::HashedPostings(column), build)? else {
+            return Ok(None);
+        };
+        let rows = crate::MissingChunks::default().record(postings.find_rows(self, column, value))?;
+        Ok(rows.map(RowFilter::from_rows))
+    }
+
+    fn find_postings(&self, column: &CodedColumn) -> Result<Option<Arc<CodePostings>>> {
+        self.find_index(IndexKey::Postings(column.slot), |_| Ok(Some(CodePostings::build(column)?)))
+    }
+
+    fn find_projection(
+        &self,
+        (driver, postings): (&CodedColumn, &CodePostings),
+        column: &CodedColumn,
+    ) -> Result<Option<Arc<PackedCodes>>> {
+        let build = |_| Ok(Some(postings.project_column(column)?));
+        self.find_index(IndexKey::Projection(driver.slot, column.slot), build)
+    }
+}

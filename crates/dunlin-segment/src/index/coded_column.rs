@@ -1,0 +1,290 @@
+//! A single-valued column with one dictionary for the whole segment, and a code for each row.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use dunlin_core::{HashMap, check_step};
+
+use super::{HeapSize, IndexReader, PackedCodes, RowFilter};
+use crate::analyzer::{convert_to_str, has_digit};
+use crate::interner::{Interner, StringList, invert_permutation};
+use crate::packed::find_partition_point;
+use crate::{ColumnId, ColumnInfo, Number, PackedArray, ReadResult, RowGroup, ValueIndex, ValueType};
+
+/// No UTF-8 text has these bytes.
+const TOKEN_SEPARATOR: u8 = 0xff;
+const TOKEN_WITH_DIGIT: u8 = 0xfe;
+/// A dictionary of strings may have this many bytes for each row, in addition to `MIN_DICTIONARY_BYTES`.
+const DICTIONARY_BYTES_PER_ROW: usize = 2;
+const MIN_DICTIONARY_BYTES: usize = 64 << 10;
+const NO_ID: u32 = u32::MAX;
+
+pub struct CodedColumn {
+    pub(super) slot: u16,
+    /// Ascending values or token sequences. Empty for numbers.
+    strings: StringList,
+    /// Ascending results of `encode_number`.
+    numbers: Vec<u64>,
+    value_type: ValueType,
+    /// By row. The code after the dictionary's last means that the row has no value.
+    pub(super) codes: PackedCodes,
+    /// For each code and the one after the last, the number of rows with a lower code.
+    row_counts_below: Vec<u32>,
+}
+
+/// Preserves the order of the numbers of one type.
+#[inline(always)]
+fn encode_number(number: Number) -> u64 {
+    match number {
+        Number::Integer(integer) => integer as u64 ^ 1 << 63,
+        Number::Unsigned(integer) => integer,
+        Number::Boolean(boolean) => boolean.into(),
+        Number::Float(float) if float.is_sign_negative() => !float.to_bits(),
+        Number::Float(float) => float.to_bits() | 1 << 63,
+    }
+}
+
+fn decode_number(bits: u64, value_type: ValueType) -> Number {
+    match value_type {
+        ValueType::Integer | ValueType::String => Number::Integer((bits ^ 1 << 63) as i64),
+        ValueType::Unsigned => Number::Unsigned(bits),
+        ValueType::Boolean => Number::Boolean(bits != 0),
+        ValueType::Float => {
+            Number::Float(f64::from_bits(if bits >> 63 == 0 { !bits } else { bits ^ 1 << 63 }))
+        }
+    }
+}
+
+/// Collects an id for each row of a segment, group by group.
+#[derive(Default)]
+struct RowIds {
+    ids: Vec<u32>,
+    /// By the stored code of the current group.
+    known_ids: Vec<u32>,
+}
+
+impl RowIds {
+    /// Returns `None` as soon as `add_group` returns false.
+    fn collect_groups(
+        reader: &IndexReader,
+        mut add_group: impl FnMut(&mut Self, RowGroup) -> ReadResult<bool>,
+    ) -> ReadResult<Option<Vec<u32>>> {
+        let mut rows = Self::default();
+        rows.ids.reserve_exact(reader.get_row_count() as usize);
+        for index in 0..reader.segment.get_group_count() {
+            let group = reader.segment.get_group(index, reader.chunks);
+            if !add_group(&mut rows, group)? {
+                return Ok(None);
+            }
+            // An interrupted step may have truncated the group's tokens, so this check must be due.
+            check_step(usize::MAX >> 1)?;
+            rows.ids.resize((group.get_first_row() + group.get_row_count()) as usize, NO_ID);
+        }
+        Ok(Some(rows.ids))
+    }
+
+    /// Calls `find_id(value index)` once for each distinct code of `stored`, or without it for each value. Returns
+    /// false if a row may have several values.
+    #[inline(always)]
+    fn append_values(
+        &mut self,
+        value_index: &ValueIndex,
+        stored: Option<(PackedArray, u32)>,
+        mut find_id: impl FnMut(u32) -> u32,
+    ) -> bool {
+        if value_index.may_be_multi_valued() {
+            return false;
+        }
+        let (start, values) = (self.ids.len(), 0..value_index.get_value_count());
+        if let Some((codes, code_count)) = stored {
+            codes.decode_u32(values, &mut self.ids);
+            self.known_ids.clear();
+            self.known_ids.resize(code_count as usize + 1, NO_ID);
+            for (index, id) in self.ids[start..].iter_mut().enumerate() {
+                let known_id = &mut self.known_ids[(*id).min(code_count) as usize];
+                if *known_id == NO_ID {
+                    *known_id = find_id(index as u32);
+                }
+                *id = *known_id;
+            }
+        } else {
+            self.ids.extend(values.map(find_id));
+        }
+        if !value_index.is_dense() {
+            let mut value_ids = self.ids.split_off(start).into_iter();
+            let rows = value_index.match_exists();
+            self.ids.resize(start + rows.len() as usize, NO_ID);
+            rows.visit_ones(|row| self.ids[start + row as usize] = value_ids.next().unwrap_or(NO_ID));
+        }
+        true
+    }
+}
+
+fn is_within_size_limit(interner: &Interner, reader: &IndexReader) -> bool {
+    interner.strings.bytes.len()
+        <= MIN_DICTIONARY_BYTES + DICTIONARY_BYTES_PER_ROW * reader.get_row_count() as usize
+}
+
+impl CodedColumn {
+    /// `order` lists the ids of `row_ids` by their code. The dictionary is left empty.
+    fn from_ids(slot: u16, mut row_ids: Vec<u32>, order: &[u32]) -> Self {
+        let (mut codes_by_id, entry_count) = (invert_permutation(order), order.len() as u32);
+        codes_by_id.push(entry_count);
+        let mut row_counts_below = vec![0; order.len() + 2];
+        for id in &mut row_ids {
+            *id = codes_by_id[(*id).min(entry_count) as usize];
+            row_counts_below[*id as usize + 1] += 1;
+        }
+        (1..row_counts_below.len()).for_each(|code| row_counts_below[code] += row_counts_below[code - 1]);
+        let (codes, (strings, numbers)) = (PackedCodes::new(&row_ids, entry_count + 1), Default::default());
+        Self { slot, strings, numbers, value_type: ValueType::String, codes, row_counts_below }
+    }
+
+    fn from_strings(slot: u16, row_ids: Vec<u32>, strings: &StringList) -> Self {
+        let order = strings.sort_ids();
+        let mut column = Self::from_ids(slot, row_ids, &order);
+        column.strings.bytes.reserve_exact(strings.bytes.len());
+        for id in order {
+            column.strings.bytes.extend_from_slice(strings.get(id));
+            column.strings.end_string();
+        }
+        column
+    }
+
+    pub(super) fn from_values(
+        reader: &IndexReader,
+        column: ColumnInfo,
+        slot: u16,
+    ) -> ReadResult<Option<Self>> {
+        if column.value_type != ValueType::String {
+            return Self::from_numbers(reader, column, slot);
+        }
+        let (mut interner, mut buffer) = (Interner::default(), Vec::new());
+        let row_ids = RowIds::collect_groups(reader, |rows, group| {
+            Ok(group.read_strings(column.id)?.is_none_or(|strings| {
+                let Some(ordinals) = strings.get_ordinals() else { return false };
+                let stored = Some((ordinals, strings.get_entry_count()));
+                rows.append_values(strings.get_value_index(), stored, |index| {
+                    interner.intern(strings.get_entry_bytes(strings.get_ordinal(index), &mut buffer))
+                }) && is_within_size_limit(&interner, reader)
+            }))
+        })?;
+        Ok(row_ids.map(|row_ids| Self::from_strings(slot, row_ids, &interner.strings)))
+    }
+
+    fn from_numbers(reader: &IndexReader, column: ColumnInfo, slot: u16) -> ReadResult<Option<Self>> {
+        let mut ids = HashMap::<u64, u32>::default();
+        let row_ids = RowIds::collect_groups(reader, |rows, group| {
+            Ok(group.read_numbers(column.id)?.is_none_or(|numbers| {
+                let stored = (numbers.get_max_key() < group.get_row_count().into())
+                    .then(|| (numbers.get_keys(), numbers.get_max_key() as u32 + 1));
+                rows.append_values(numbers.get_value_index(), stored, |index| {
+                    let next_id = ids.len() as u32;
+                    *ids.entry(encode_number(numbers.get_number(index))).or_insert(next_id)
+                })
+            }))
+        })?;
+        Ok(row_ids.map(|row_ids| {
+            let mut entries = Vec::from_iter(ids);
+            entries.sort_unstable_by_key(|entry| entry.0);
+            let (numbers, order): (_, Vec<_>) = entries.into_iter().unzip();
+            Self { numbers, value_type: column.value_type, ..Self::from_ids(slot, row_ids, &order) }
+        }))
+    }
+
+    pub(super) fn from_words(reader: &IndexReader, column: ColumnId, slot: u16) -> ReadResult<Option<Self>> {
+        let (mut interner, mut buffer, mut sequence) = (Interner::default(), Vec::new(), Vec::new());
+        let row_ids = RowIds::collect_groups(reader, |rows, group| {
+            Ok(group.read_strings_without_variables(column)?.is_none_or(|strings| {
+                !strings.has_stale_tokens()
+                    && rows.append_values(strings.get_value_index(), strings.get_word_codes(), |index| {
+                        sequence.clear();
+                        sequence.push(TOKEN_SEPARATOR);
+                        strings.visit_words(strings.get_ordinal(index), &mut buffer, |word| {
+                            sequence.extend_from_slice(word.unwrap_or(&[TOKEN_WITH_DIGIT]));
+                            sequence.push(TOKEN_SEPARATOR);
+                        });
+                        interner.intern(&sequence)
+                    })
+                    && is_within_size_limit(&interner, reader)
+            }))
+        })?;
+        Ok(row_ids.map(|row_ids| Self::from_strings(slot, row_ids, &interner.strings)))
+    }
+
+    /// The dictionary's entries, and one for the rows without a value.
+    pub fn get_code_count(&self) -> u32 {
+        self.row_counts_below.len() as u32 - 1
+    }
+
+    pub(super) fn count_rows(&self, codes: &Range<u32>) -> u32 {
+        self.row_counts_below[codes.end as usize] - self.row_counts_below[codes.start as usize]
+    }
+
+    /// For the values of a string column: those equal to `text`.
+    pub fn select_string(self: Arc<Self>, text: &str) -> RowFilter {
+        let (strings, text) = (&self.strings, text.as_bytes());
+        let code = find_partition_point(0..strings.len(), |code| strings.get(code) < text);
+        let is_found = code < strings.len() && strings.get(code) == text;
+        RowFilter::from_codes(self, is_found.then_some(code..code + 1).into_iter().collect())
+    }
+
+    /// For the values of a string column: those that satisfy `predicate`, which is called once for each.
+    pub fn select_strings(self: Arc<Self>, mut predicate: impl FnMut(&str) -> bool) -> RowFilter {
+        let codes = (0..self.strings.len()).filter(|&code| predicate(convert_to_str(self.strings.get(code))));
+        let runs = codes.map(|code| code..code + 1).collect();
+        RowFilter::from_codes(self, runs)
+    }
+
+    /// The minimum and the maximum of a number column.
+    pub fn list_extremes(&self) -> impl Iterator<Item = Number> {
+        let extremes = self.numbers.first().into_iter().chain(self.numbers.last());
+        extremes.map(|&bits| decode_number(bits, self.value_type))
+    }
+
+    /// The numbers that are neither too low nor too high. Both predicates must be monotonic.
+    pub fn select_numbers(
+        self: Arc<Self>,
+        is_too_low: impl Fn(Number) -> bool,
+        is_too_high: impl Fn(Number) -> bool,
+    ) -> RowFilter {
+        let is_below_end = |&bits: &u64| !is_too_high(decode_number(bits, self.value_type));
+        let is_below_start = |&bits: &u64| is_too_low(decode_number(bits, self.value_type));
+        // Most ranges have one bound, and each step of a binary search is a cache miss.
+        let find_bound = |is_below: &dyn Fn(&u64) -> bool| match &self.numbers[..] {
+            [first, ..] if !is_below(first) => 0,
+            [.., last] if is_below(last) => self.numbers.len() as u32,
+            numbers => numbers.partition_point(is_below) as u32,
+        };
+        let codes = find_bound(&is_below_start)..find_bound(&is_below_end);
+        RowFilter::from_codes(self, std::iter::once(codes).collect())
+    }
+
+    /// The argument of [`Self::select_phrase`] for consecutive analyzed `tokens`. `None` if one is empty or has a digit.
+    pub fn encode_phrase<'a>(tokens: impl IntoIterator<Item = &'a str>) -> Option<Vec<u8>> {
+        tokens.into_iter().try_fold(vec![TOKEN_SEPARATOR], |mut phrase, token| {
+            phrase.extend(token.bytes().chain([TOKEN_SEPARATOR]));
+            (!token.is_empty() && !has_digit(token.as_bytes())).then_some(phrase)
+        })
+    }
+
+    /// For the words of a column: the values that contain `phrase`.
+    pub fn select_phrase(self: Arc<Self>, phrase: &[u8]) -> RowFilter {
+        let (strings, mut code) = (&self.strings, 0);
+        let find_code = |offset| {
+            code = find_partition_point(code..strings.len(), |code| strings.get_range(code).end <= offset);
+            code..code + 1
+        };
+        let runs = memchr::memmem::find_iter(&strings.bytes, phrase).map(find_code).collect();
+        RowFilter::from_codes(self, runs)
+    }
+}
+
+impl HeapSize for CodedColumn {
+    fn get_heap_size(&self) -> usize {
+        self.strings.bytes.capacity()
+            + 8 * (self.strings.len() as usize + self.numbers.capacity())
+            + self.codes.get_heap_size()
+            + size_of_val(&self.row_counts_below[..])
+    }
+}

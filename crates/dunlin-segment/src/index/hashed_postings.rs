@@ -1,0 +1,128 @@
+//! Postings without a dictionary, for a column with many distinct values: rows by the hash of their value.
+//!
+//! Invariant: a look-up compares each candidate's stored value, so a hash collision never changes a result.
+
+use dunlin_core::check_step;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{HeapSize, IndexReader, MAX_INDEXED_ROWS};
+use crate::{ColumnId, ReadResult};
+
+const ROW_MASK: u32 = MAX_INDEXED_ROWS - 1;
+const ROW_BITS: u32 = MAX_INDEXED_ROWS.ilog2();
+/// About one look-up in 30 to 60 then has a false candidate.
+const MAX_ROWS_PER_BUCKET: u32 = 32;
+
+#[derive(Clone, Copy)]
+pub enum ExactValue<'a> {
+    Integer(i64),
+    String(&'a str),
+}
+
+pub(super) struct HashedPostings {
+    /// Into `entries`, for each bucket and the end. The high bits of a hash select the bucket.
+    starts: Vec<u32>,
+    /// The low bits of a hash, then the row. Rows ascend within a bucket.
+    entries: Vec<u32>,
+}
+
+#[inline(always)]
+fn hash_integer(integer: i64) -> u32 {
+    ((integer as u64 ^ integer as u64 >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
+}
+
+#[inline(always)]
+fn find_bucket(hash: u32, bucket_count: usize) -> usize {
+    ((u64::from(hash) * bucket_count as u64) >> 32) as usize
+}
+
+impl HashedPostings {
+    /// `None` if a row may have several values.
+    pub fn build(reader: &IndexReader, column: ColumnId) -> ReadResult<Option<Self>> {
+        let row_count = reader.get_row_count() as usize;
+        let (mut hashes, mut rows) = (Vec::with_capacity(row_count), Vec::with_capacity(row_count));
+        let mut buffer = Vec::new();
+        for index in 0..reader.segment.get_group_count() {
+            let group = reader.segment.get_group(index, reader.chunks);
+            let value_index = if let Some(numbers) = group.read_numbers(column)? {
+                hashes
+                    .extend((0..numbers.get_keys().len()).map(|index| hash_integer(numbers.get_i64(index))));
+                *numbers.get_value_index()
+            } else if let Some(strings) = group.read_strings(column)? {
+                let hash_entry = |ordinal| xxh3_64(strings.get_entry_bytes(ordinal, &mut buffer)) as u32;
+                let entry_hashes: Vec<u32> = (0..strings.get_entry_count()).map(hash_entry).collect();
+                let values = 0..strings.get_value_index().get_value_count();
+                hashes.extend(values.map(|index| entry_hashes[strings.get_ordinal(index) as usize]));
+                *strings.get_value_index()
+            } else {
+                continue;
+            };
+            let first_row = group.get_first_row();
+            if value_index.may_be_multi_valued() {
+                return Ok(None);
+            } else if value_index.is_dense() {
+                rows.extend(first_row..first_row + group.get_row_count());
+            } else {
+                value_index.match_exists().visit_ones(|row| rows.push(first_row + row));
+            }
+            hashes.resize(rows.len(), 0);
+            check_step(group.get_row_count() as usize)?;
+        }
+        let bucket_count = (rows.len() as u32).div_ceil(MAX_ROWS_PER_BUCKET).next_power_of_two() as usize;
+        let mut starts = vec![0_u32; bucket_count + 1];
+        hashes.iter().for_each(|&hash| starts[find_bucket(hash, bucket_count)] += 1);
+        (1..starts.len()).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
+        let mut entries = vec![0; rows.len()];
+        for (&hash, &row) in hashes.iter().zip(&rows).rev() {
+            let start = &mut starts[find_bucket(hash, bucket_count)];
+            *start -= 1;
+            entries[*start as usize] = hash << ROW_BITS | row;
+        }
+        Ok(Some(Self { starts, entries }))
+    }
+
+    /// Those of `reader.rows` that have `value`, ascending.
+    pub fn find_rows(
+        &self,
+        reader: &IndexReader,
+        column: ColumnId,
+        value: ExactValue,
+    ) -> ReadResult<Vec<u32>> {
+        let hash = match value {
+            ExactValue::Integer(integer) => hash_integer(integer),
+            ExactValue::String(text) => xxh3_64(text.as_bytes()) as u32,
+        };
+        let bucket = find_bucket(hash, self.starts.len() - 1);
+        let entries = self.entries[self.starts[bucket] as usize..self.starts[bucket + 1] as usize].iter();
+        let candidates = entries.filter(|&entry| entry & !ROW_MASK == hash << ROW_BITS);
+        let mut candidates =
+            candidates.map(|entry| entry & ROW_MASK).filter(|row| reader.rows.contains(row)).peekable();
+        let (mut rows, mut buffer) = (Vec::new(), Vec::new());
+        while let Some(index) = candidates.peek().and_then(|&row| reader.segment.find_group_of_row(row)) {
+            let group = reader.segment.get_group(index, reader.chunks);
+            let (first_row, end_row) = (group.get_first_row(), group.get_first_row() + group.get_row_count());
+            let (numbers, strings) = (group.read_numbers(column)?, group.read_strings(column)?);
+            let mut has_value = |row| match (value, &numbers, &strings) {
+                (ExactValue::Integer(integer), Some(numbers), _) => numbers
+                    .get_value_index()
+                    .get_value_range(row)
+                    .any(|index| numbers.get_i64(index) == integer),
+                (ExactValue::String(text), _, Some(strings)) => {
+                    strings.get_value_index().get_value_range(row).any(|index| {
+                        strings.get_entry_bytes(strings.get_ordinal(index), &mut buffer) == text.as_bytes()
+                    })
+                }
+                _ => false,
+            };
+            let group_rows = std::iter::from_fn(|| candidates.next_if(|&row| row < end_row));
+            rows.extend(group_rows.filter(|row| has_value(row - first_row)));
+        }
+        Ok(rows)
+    }
+}
+
+impl HeapSize for HashedPostings {
+    fn get_heap_size(&self) -> usize {
+        size_of_val(&self.starts[..]) + size_of_val(&self.entries[..])
+    }
+}
