@@ -73,6 +73,9 @@ BODIES: dict[str, list[Any]] = {
         [{"update": {"_id": "acme-name"}}, {"doc": {"a": 1}, "_source": ["a"]}],
     ],
     "search::serve_multi_search": [[{"index": ["acme-*"]}, {"query": TERM}]],
+    "esql::serve_query": [
+        {"query": "FROM acme-1 | EVAL a = ?a | LIMIT 1", "filter": TERM, "params": [{"a": ["b"]}]}
+    ],
     "search::serve_count": [{"query": TERM}],
     "surrounding::serve_surrounding_lines": [
         {"index": "acme-1", "id": "acme-name", "size": 10},

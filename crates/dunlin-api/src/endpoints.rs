@@ -4,7 +4,7 @@ use http::Method;
 
 use crate::admin::{aliases, dangling, data_streams, indexes, lifecycle, settings, templates};
 use crate::pipelines::{definitions, simulate};
-use crate::read::{analyze, fields, get, point_in_time, scroll, search, surrounding, tasks};
+use crate::read::{analyze, esql, fields, get, point_in_time, scroll, search, surrounding, tasks};
 use crate::security::Access::{self, Authenticated, ClusterAdmin, Monitor, Public};
 use crate::security::{Privileges, keys};
 use crate::status::{cat, cluster, handshakes, metrics, statistics, usage};
@@ -25,6 +25,8 @@ const NO_BODY: bool = false;
 
 const RESOLVE: &[&str] = &["ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled"];
 const SEARCH: &[&str] = &["allow_partial_search_results", "wait_for_writes", "routing"];
+const QUERYING: &[&str] =
+    &["format", "delimiter", "header", "drop_null_columns", "allow_partial_results", "wait_for_writes"];
 const SOURCE: &[&str] = &["_source", "_source_includes", "_source_excludes"];
 const WRITING: &[&str] =
     &["refresh", "routing", "pipeline", "require_alias", "require_data_stream", "include_source_on_error"];
@@ -88,6 +90,7 @@ pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     GET|POST "/{index}?/_search", READ, BODY, [DSL, SEARCH, RESOLVE, &["scroll"]] => search::serve_search;
     POST|PUT "/{index}?/_bulk", CREATE_DOC, BODY, [WRITING, SOURCE, PINNING] => bulk::serve_bulk;
     GET|POST "/{index}?/_msearch", READ, BODY, [DSL, SEARCH, RESOLVE, &["max_concurrent_searches"]] => search::serve_multi_search;
+    POST "/_query", READ, BODY, [QUERYING] => esql::serve_query;
     GET|POST "/{index}?/_count", READ, BODY, [DSL, SEARCH, RESOLVE] => search::serve_count;
     POST "/_otlp?/v1/logs", CREATE_DOC, BODY, [CONVERTING] => otlp::serve_logs;
     POST "/opentelemetry.proto.collector.logs.v1.LogsService/Export", CREATE_DOC, BODY, [] => otlp::serve_grpc_export;

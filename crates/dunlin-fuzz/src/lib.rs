@@ -3,6 +3,7 @@
 //! `seeds/TARGET.txt` holds one input per line, in which `\xNN` is a byte. Inputs that once failed are among them,
 //! and the test below runs them all. `run_fuzzer.sh` mutates them under libFuzzer.
 
+mod esql;
 pub mod json_mutation;
 mod pipeline;
 mod search;
@@ -30,6 +31,7 @@ pub const TARGETS: &[Target] = define_targets! {
     "bulk" => small_parsers::check_bulk,
     "date" => small_parsers::check_date,
     "document" => segment::check_documents,
+    "esql" => esql::check_query,
     "framing" => small_parsers::check_framing,
     "hec" => small_parsers::check_hec,
     "log" => small_parsers::check_log_object,

@@ -3,6 +3,7 @@
 pub(crate) mod analyze;
 pub(crate) mod context_sweep;
 pub(crate) mod contexts;
+pub(crate) mod esql;
 pub(crate) mod fields;
 pub(crate) mod get;
 mod large_pages;

@@ -100,7 +100,7 @@ impl Reply {
         reply.with_status(StatusCode::METHOD_NOT_ALLOWED).with_header(header::ALLOW, allowed)
     }
 
-    pub(super) fn with_header(mut self, name: HeaderName, value: String) -> Self {
+    pub fn with_header(mut self, name: HeaderName, value: String) -> Self {
         self.extra_headers.push((name, value));
         self
     }

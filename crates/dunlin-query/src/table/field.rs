@@ -1,7 +1,7 @@
 //! How a stored field becomes a column: its type, and the reading of its values from segments and from sources.
 
 use dunlin_core::{Result, Timestamp};
-use dunlin_schema::{FieldResolution, FieldType, IndexSchema, KEYWORD_SUFFIX, TypeOrigin};
+use dunlin_schema::{FieldResolution, FieldType, IndexSchema, JsonTypes, KEYWORD_SUFFIX, TypeOrigin};
 use dunlin_segment::Number;
 
 use super::{Cell, DataType, InputField, convert_value};
@@ -76,9 +76,13 @@ pub fn describe_column(schema: &IndexSchema, name: &str) -> Option<ColumnDescrip
         }
         _ => Some(Comparison { uses_keyword_suffix: false, max_length: None }),
     };
+    let has_only_numbers = data_type.is_number()
+        && schema.kinds.find_kind(name).is_some_and(|kind| {
+            !kind.json_types.contains(JsonTypes::STRING) && !kind.json_types.contains(JsonTypes::BOOLEAN)
+        });
     Some(ColumnDescription {
         data_type: Some(data_type),
-        may_have_other_types: is_inferred && !data_type.is_string(),
+        may_have_other_types: is_inferred && !data_type.is_string() && !has_only_numbers,
         comparison,
     })
 }

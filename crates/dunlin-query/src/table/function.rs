@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::net::IpAddr;
 
-use dunlin_core::{HashSet, Result};
+use dunlin_core::{HashSet, Result, format_error};
 use dunlin_date::Interval;
 use dunlin_pattern::Captures;
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::{Cell, DataType, DatePart, MathFunction, Pattern, convert_value, dates, numbers, text};
 use crate::value::convert_to_ipv6;
 use crate::{BinaryOperator, SortOrder, Value};
+
+const MAX_APPENDED_VALUE_COUNT: usize = 65_536;
 
 /// Arguments are in the order of ES|QL. Those of a wrong number or type give null.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -117,6 +119,15 @@ impl Function {
                 }
                 None => None,
             },
+            Self::AppendValues
+                if arguments.iter().map(|cell| cell.get_values().len()).sum::<usize>()
+                    > MAX_APPENDED_VALUE_COUNT =>
+            {
+                return Err(format_error!(
+                    LimitExceeded,
+                    "a computed list exceeds the limit of {MAX_APPENDED_VALUE_COUNT} values"
+                ));
+            }
             Self::Concat => text::join_strings(arguments.iter().map(|cell| cell.get_single_value()), "")?,
             Self::JoinValues => match get_string(1) {
                 Some(separator) => text::join_strings(arguments[0].get_values().iter().map(Some), separator)?,

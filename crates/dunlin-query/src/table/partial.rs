@@ -92,6 +92,6 @@ impl PartialTable {
             Vec::from_iter(self.top_rows.iter().map(|hit| Hit { sort_values: Vec::new(), ..*hit }));
         hits.sort_by_key(get_tie_key);
         hits.dedup();
-        Ok(AggregationResult::TopHits { total: hits.len() as u64, max_score: None, hits })
+        Ok(AggregationResult::TopHits { total: self.top_rows.len() as u64, max_score: None, hits })
     }
 }

@@ -1,0 +1,21 @@
+//! Parses ES|QL, plans it as one search and writes its table. It does no I/O.
+//!
+//! [`parse_request`] needs no schema. [`QueryPlan::new`] binds the query to the schemas of its indexes, and lists the
+//! searches that can answer it, the cheapest first.
+//!
+//! Invariants: an answer comes from one search, so from one snapshot. What is unsupported is refused with its position.
+//! Every recursion is bounded by a stated limit.
+
+mod binder;
+mod buckets;
+mod output;
+mod parser;
+mod plan;
+mod pushdown;
+mod request;
+mod rows;
+mod syntax;
+
+pub use output::{Format, write_table};
+pub use plan::{DEFAULT_LIMIT, PlannedSearch, QueryPlan};
+pub use request::{EsqlRequest, parse_request};
