@@ -12,6 +12,9 @@ use dunlin_segment::parse_large_integer_part;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+const NUMBER_CLASS: u8 = 2;
+const STRING_CLASS: u8 = 4;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub enum Value {
     /// The row has no value in the field.
@@ -43,6 +46,24 @@ pub(crate) fn convert_to_ipv6(address: IpAddr) -> Ipv6Addr {
         IpAddr::V4(address) => address.to_ipv6_mapped(),
         IpAddr::V6(address) => address,
     }
+}
+
+/// The hash of `Value::Integer(integer)`. XXH3 is a bijection on inputs of 8 bytes.
+#[inline(always)]
+pub(crate) fn hash_integer(integer: i64) -> u64 {
+    xxh3_64_with_seed(&integer.to_le_bytes(), NUMBER_CLASS.into())
+}
+
+/// The hash of the `Value::String` with the bytes `text`.
+#[inline]
+pub(crate) fn hash_string(text: &[u8]) -> u64 {
+    xxh3_64_with_seed(text, STRING_CLASS.into())
+}
+
+/// A `HashTable` takes its buckets from the low bits of a hash and its tags from the high ones.
+#[inline]
+pub(crate) fn widen_hash(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
 }
 
 impl Value {
@@ -126,8 +147,8 @@ impl Value {
             Self::Missing => 0,
             Self::Boolean(boolean) => xxh3_64_with_seed(&[u8::from(*boolean)], seed),
             Self::Ip(address) => xxh3_64_with_seed(&convert_to_ipv6(*address).octets(), seed),
-            Self::String(text) => xxh3_64_with_seed(text.as_bytes(), seed),
-            Self::Integer(integer) => xxh3_64_with_seed(&integer.to_le_bytes(), seed),
+            Self::String(text) => hash_string(text.as_bytes()),
+            Self::Integer(integer) => hash_integer(*integer),
             Self::Unsigned(integer) => xxh3_64_with_seed(&integer.to_le_bytes(), seed + 4),
             Self::Float(float) => match Self::from_float(*float) {
                 Self::Float(_) => xxh3_64_with_seed(&float.to_le_bytes(), seed + 8),
@@ -161,8 +182,8 @@ impl Value {
             Self::Missing => 0,
             Self::Boolean(_) => 1,
             Self::Ip(_) => 3,
-            Self::String(_) => 4,
-            _ => 2,
+            Self::String(_) => STRING_CLASS,
+            _ => NUMBER_CLASS,
         }
     }
 

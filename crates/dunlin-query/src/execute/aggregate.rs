@@ -20,10 +20,12 @@ use super::partition::Partition;
 use super::rows::Rows;
 use super::state::{BucketState, CollectContext, State};
 use super::table::TableCollector;
-use crate::partial::{PartialAggregation, PartialBucket, PartialStats, normalize_counts};
+use crate::partial::{
+    PartialAggregation, PartialBucket, PartialStats, create_memory_error, normalize_counts,
+};
 use crate::plan::aggregation::{AggregationPlan, MetricKind, Operation, WEIGHT_PLAN};
 use crate::plan::node::Node;
-use crate::request::nested_terms::extend_path_hash;
+use crate::request::nested_terms::{MAX_SINGLE_PASS_BYTES, extend_path_hash};
 use crate::{BucketKey, Value};
 
 /// In a row group of at least this many rows, the searches for the first buckets' ends overlap their cache misses.
@@ -40,6 +42,8 @@ pub(crate) struct Collector<'a> {
     children: Vec<Collector<'a>>,
     /// The last child is [`WEIGHT_PLAN`], whose sum replaces each bucket's count.
     is_weighted: bool,
+    /// [`AggregationPlan::single_pass_key_limit`], at the top level.
+    key_limit: Option<usize>,
     partition: Partition,
     /// The keys by id, once collection has ended.
     final_keys: Vec<BucketKey>,
@@ -129,7 +133,8 @@ pub(crate) fn create_collectors(
     let is_statistic = |child: &Collector| {
         matches!(child.reader, Reader::Metric(MetricReader { kind: MetricKind::Stats { .. }, .. }))
     };
-    for Collector { reader, children, .. } in &mut collectors {
+    for Collector { plan, reader, children, key_limit, .. } in &mut collectors {
+        *key_limit = plan.single_pass_key_limit;
         if let Reader::Keys(reader) = reader
             && children.len() <= MAX_TERM_METRIC_COUNT
             && children.iter().all(is_statistic)
@@ -195,17 +200,11 @@ pub(crate) fn finish_collectors(
             Ok(())
         };
         let terms = match &mut collector.reader {
-            Reader::Keys(reader) => {
-                Some(reader.take_term_counts(add_count)?).filter(|terms| !terms.is_empty())
-            }
-            _ => None,
+            Reader::Keys(reader) => reader.take_term_counts(add_count)?,
+            _ => PartialAggregation::Empty,
         };
         collector.take_keys();
-        let mut partial = collector.convert_state(state, true);
-        if let Some(terms) = terms {
-            partial.merge(&PartialAggregation::TermCounts(terms), None);
-        }
-        Ok(partial)
+        Ok(collector.convert_state(state, true).combine_terms(terms))
     };
     collectors.iter_mut().zip(states).map(finish_collector).collect()
 }
@@ -245,6 +244,15 @@ fn join_child_keys(mut parent: PartialBucket) -> Vec<PartialBucket> {
     buckets
 }
 
+/// Key ids are consecutive, so `id` is a lower bound of the number of keys.
+#[inline]
+fn check_key_limit(id: u32, key_limit: Option<usize>, context: &CollectContext) -> Result<()> {
+    if *context.used_bytes > MAX_SINGLE_PASS_BYTES && key_limit.is_some_and(|limit| id as usize >= limit) {
+        return Err(create_memory_error());
+    }
+    Ok(())
+}
+
 fn is_excluded(path_hashes: &Option<Vec<u64>>, context: &CollectContext) -> bool {
     path_hashes.as_ref().is_some_and(|hashes| hashes.binary_search(&context.path_hash).is_err())
 }
@@ -275,6 +283,7 @@ impl<'a> Collector<'a> {
         let children = child_plans.map(|plan| Self::new(plan, segment, has_weights)).collect();
         Self {
             is_weighted,
+            key_limit: None,
             plan,
             reader,
             children,
@@ -321,12 +330,15 @@ impl<'a> Collector<'a> {
             Reader::Keys(reader) if self.plan.hashes_keys => {
                 let (old_size, parent_hash) = (reader.get_memory_size(), context.path_hash);
                 let (mut parts, mut part_rows) = (Vec::new(), Vec::new());
-                reader.split_rows(rows, true, partition, |id, row_count, part| {
-                    parts.push((id, row_count, part_rows.len()..part_rows.len() + part.len()));
-                    part_rows.extend_from_slice(part);
-                    Ok(())
-                })?;
-                let mut other_count = 0;
+                // The weights of the other keys' rows must be summed.
+                let selection =
+                    (parent_hash, self.plan.selected_hashes.as_deref().filter(|_| !self.is_weighted));
+                let mut other_count =
+                    reader.split_selected_rows(rows, selection, partition, |id, row_count, part| {
+                        parts.push((id, row_count, part_rows.len()..part_rows.len() + part.len()));
+                        part_rows.extend_from_slice(part);
+                        Ok(())
+                    })?;
                 for (id, row_count, range) in parts {
                     context.path_hash = extend_path_hash(parent_hash, &reader.get_keys()[id as usize]);
                     if is_excluded(&self.plan.selected_hashes, context) {
@@ -369,6 +381,7 @@ impl<'a> Collector<'a> {
                     {
                         slices.split_rows(rows, |start, rows| {
                             reader.split_rows(rows, false, partition, |id, row_count, _| {
+                                check_key_limit(id, self.key_limit, context)?;
                                 let states = state.add_to_bucket(id.into(), row_count, context)?;
                                 prepare_states(states, 1, context)?;
                                 states[0].add_time_count(start, row_count, context)
@@ -377,6 +390,7 @@ impl<'a> Collector<'a> {
                     }
                     _ => {
                         reader.split_rows(rows, !children.is_empty(), partition, |id, row_count, part| {
+                            check_key_limit(id, self.key_limit, context)?;
                             collect_rows(
                                 children,
                                 state.add_to_bucket(id.into(), row_count, context)?,

@@ -8,12 +8,14 @@ use hashbrown::HashTable;
 
 use super::dates::list_bucket_runs;
 use super::group::{GroupReader, StoredColumn, ValueColumn, gather_floats};
+use super::key_selection::KeySelection;
 use super::partition::Partition;
 use super::rows::Rows;
 use super::term_counter::TermCounter;
 use crate::conversion::Conversion;
-use crate::partial::{PartialStats, TermCounts};
+use crate::partial::{PartialAggregation, PartialStats};
 use crate::plan::aggregation::{KeySource, KeyTransform};
+use crate::value::widen_hash;
 use crate::{BucketKey, Value};
 
 /// The code has not been converted yet.
@@ -46,11 +48,6 @@ struct KeyTable {
     value: Value,
     buffer: Vec<u8>,
     byte_count: usize,
-}
-
-/// The table takes its buckets from the low bits of a hash and its tags from the high ones.
-fn widen_hash(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
 }
 
 impl KeyTable {
@@ -102,6 +99,21 @@ impl KeyTable {
         }
         *id
     }
+
+    /// As [`Self::intern_code`] for the only code of a row, which gets the `missing` key if it has no value.
+    #[inline]
+    fn intern_row_code(
+        &mut self,
+        source: &KeySource,
+        column: &ValueColumn,
+        ids: &mut [u32],
+        code: u32,
+    ) -> u32 {
+        match self.intern_code(source, column, ids, code) {
+            NO_VALUE => self.intern_missing(source),
+            id => id,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -124,6 +136,7 @@ pub(crate) struct KeyReader<'a> {
     /// Whether `code_maps` are for the current `columns`.
     has_code_maps: bool,
     counter: Option<Box<TermCounter<'a>>>,
+    selection: Option<Box<KeySelection<'a>>>,
 }
 
 impl<'a> KeyReader<'a> {
@@ -139,6 +152,7 @@ impl<'a> KeyReader<'a> {
             row_keys,
             has_code_maps: false,
             counter: None,
+            selection: None,
         }
     }
 
@@ -152,7 +166,7 @@ impl<'a> KeyReader<'a> {
     /// [`Self::take_term_counts`]. See [`TermCounter::count_rows`].
     pub fn count_terms(&mut self, rows: Rows, add_metrics: impl FnOnce(&[u32], &mut [PartialStats])) -> bool {
         match (&mut self.counter, &self.columns[..]) {
-            (Some(counter), [column]) if TermCounter::accepts_column(column) => {
+            (Some(counter), [column]) if counter.accepts_column(column) => {
                 counter.count_rows(self.source, column, rows, add_metrics);
                 true
             }
@@ -160,12 +174,12 @@ impl<'a> KeyReader<'a> {
         }
     }
 
-    /// Calls `visit(id, row count, metrics)` for the counted rows that have no string key.
+    /// Calls `visit(id, row count, metrics)` for the counted rows that have no string or integer key.
     pub fn take_term_counts(
         &mut self,
         mut visit: impl FnMut(u32, u32, &[PartialStats]) -> Result<()>,
-    ) -> Result<TermCounts> {
-        let Some(counter) = self.counter.take() else { return Ok(TermCounts::default()) };
+    ) -> Result<PartialAggregation> {
+        let Some(counter) = self.counter.take() else { return Ok(PartialAggregation::Empty) };
         let (terms, other_buckets) = counter.into_results(self.source);
         for (value, count, stats) in other_buckets {
             self.table.value = value;
@@ -183,6 +197,7 @@ impl<'a> KeyReader<'a> {
             counts_whole_group && matches!(self.source.transform, KeyTransform::Terms { .. });
         reader.read_field_with_postings(&self.source.field, needs_postings, &mut self.columns)?;
         self.has_code_maps = false;
+        self.selection.iter_mut().for_each(|selection| selection.start_group());
         Ok(())
     }
 
@@ -230,8 +245,7 @@ impl<'a> KeyReader<'a> {
                 }
                 let (ids, label_count) = (&mut self.code_maps[0].ids, column.code_count as usize + 1);
                 let mut visit_code = |code, row_count, part: &[u32]| {
-                    let id = table.intern_code(source, column, ids, code);
-                    let id = if id == NO_VALUE { table.intern_missing(source) } else { id };
+                    let id = table.intern_row_code(source, column, ids, code);
                     if id == EXCLUDED { Ok(()) } else { visit(id, row_count, part) }
                 };
                 let count_codes = |counts: &mut [u32]| !needs_rows && column.count_codes(rows, counts);
@@ -305,6 +319,40 @@ impl<'a> KeyReader<'a> {
             }
         }
         partition.visit_parts(self.table.keys.len(), visit)
+    }
+
+    /// As [`Self::split_rows`] with rows, but may skip keys whose path hash is not in `selected_hashes`. Returns the
+    /// number of rows that it skipped.
+    pub fn split_selected_rows(
+        &mut self,
+        rows: Rows,
+        (parent_hash, selected_hashes): (u64, Option<&'a [u64]>),
+        partition: &mut Partition,
+        mut visit: impl FnMut(u32, u32, &[u32]) -> Result<()>,
+    ) -> Result<u32> {
+        self.prepare_code_maps();
+        let Self { source, table, .. } = self;
+        let (column, path_hashes) = match (&self.columns[..], selected_hashes) {
+            ([column], Some(hashes)) if !column.may_be_multi_valued() && !source.transform.can_exclude() => {
+                (column, hashes)
+            }
+            _ => return self.split_rows(rows, true, partition, visit).map(|()| 0),
+        };
+        partition.clear();
+        column.gather_codes(rows, &mut partition.rows, &mut partition.labels);
+        partition.rows.clear();
+        rows.append_to(&mut partition.rows);
+        let row_count = partition.rows.len();
+        let selection = self.selection.get_or_insert_with(|| Box::new(KeySelection::new(path_hashes)));
+        selection.retain_selected_rows(column, parent_hash, partition);
+        let skipped_count = (row_count - partition.rows.len()) as u32;
+        partition.visit_parts(column.code_count as usize + 1, |code, row_count, part| {
+            match table.intern_row_code(source, column, &mut self.code_maps[0].ids, code) {
+                EXCLUDED => Ok(()),
+                id => visit(id, row_count, part),
+            }
+        })?;
+        Ok(skipped_count)
     }
 
     /// Replaces `output` with the distinct keys of each of `rows`, in order of row.

@@ -4,16 +4,13 @@ use dunlin_core::{HashSet, Result, convert_to_milliseconds};
 use dunlin_segment::Bitmap;
 
 use super::group::{GroupReader, StoredColumn, ValueColumn, gather_floats, visit_value_indexes};
-use super::partition::Partition;
 use super::rows::Rows;
+use super::value_hashes::{CodeHashes, MISSING_HASH, gather_integers, has_unshared_integers, hash_integers};
 use crate::Value;
 use crate::conversion::Conversion;
-use crate::partial::{DistinctSketch, PartialAggregation, PartialStats, QuantileSketch, RankCounts};
+use crate::partial::{DistinctCollector, PartialAggregation, PartialStats, QuantileSketch, RankCounts};
 use crate::plan::aggregation::MetricKind;
 use crate::plan::field::ValueField;
-
-/// Adding to a sketch costs time in proportion to its size, so values are added at least this many at once.
-const SKETCH_BATCH_SIZE: usize = 4_096;
 
 /// The values of this many rows stay in the first-level cache between the passes over them.
 const BLOCK_ROW_COUNT: u32 = 2_048;
@@ -22,7 +19,7 @@ pub(crate) enum MetricState {
     Stats(PartialStats),
     Quantiles(Box<QuantileSketch>),
     Ranks(RankCounts),
-    Distinct { sketch: DistinctSketch, pending: Vec<u64> },
+    Distinct(DistinctCollector),
 }
 
 impl MetricState {
@@ -31,7 +28,7 @@ impl MetricState {
             MetricKind::Count | MetricKind::Stats { .. } => Self::Stats(PartialStats::default()),
             MetricKind::Quantiles => Self::Quantiles(Box::default()),
             MetricKind::Ranks { .. } => Self::Ranks(RankCounts::default()),
-            MetricKind::Distinct => Self::Distinct { sketch: DistinctSketch::default(), pending: Vec::new() },
+            MetricKind::Distinct => Self::Distinct(DistinctCollector::default()),
         }
     }
 
@@ -40,7 +37,7 @@ impl MetricState {
             Self::Stats(_) => 0,
             Self::Ranks(counts) => counts.get_heap_size(),
             Self::Quantiles(sketch) => sketch.get_heap_size(),
-            Self::Distinct { sketch, pending } => sketch.get_heap_size() + size_of_val(&pending[..]),
+            Self::Distinct(collector) => collector.get_heap_size(),
         }
     }
 
@@ -49,22 +46,8 @@ impl MetricState {
             Self::Stats(stats) => PartialAggregation::Stats(stats),
             Self::Quantiles(sketch) => PartialAggregation::Quantiles(sketch),
             Self::Ranks(counts) => PartialAggregation::Ranks(counts),
-            Self::Distinct { mut sketch, pending } => {
-                sketch.add_hashes(&pending);
-                PartialAggregation::Distinct(sketch)
-            }
+            Self::Distinct(collector) => PartialAggregation::Distinct(collector.into_sketch()),
         }
-    }
-}
-
-/// Passes `pending` and `values` to `add_batch` once they make a batch.
-fn buffer_values<T: Copy>(pending: &mut Vec<T>, values: &[T], mut add_batch: impl FnMut(&[T])) {
-    if values.len() >= SKETCH_BATCH_SIZE {
-        return add_batch(values);
-    }
-    pending.extend_from_slice(values);
-    if pending.len() >= SKETCH_BATCH_SIZE {
-        add_batch(&std::mem::take(pending));
     }
 }
 
@@ -77,14 +60,19 @@ pub(crate) struct MetricReader<'a> {
     numbers: Vec<f64>,
     indexes: Vec<u32>,
     hashes: Vec<u64>,
-    partition: Partition,
+    /// Parallel to `columns`, for distinct counts.
+    code_hashes: Vec<CodeHashes>,
+    codes: Vec<u32>,
+    /// By code. All false between calls.
+    seen_codes: Vec<bool>,
     value: Value,
     buffer: Vec<u8>,
 }
 
 impl<'a> MetricReader<'a> {
     pub fn new(field: &'a ValueField, missing: Option<&'a Value>, kind: &'a MetricKind) -> Self {
-        let (columns, numbers, indexes, hashes, partition, value, buffer) = Default::default();
+        let (columns, numbers, indexes, hashes, code_hashes, codes, seen_codes, value, buffer) =
+            Default::default();
         Self {
             field,
             missing,
@@ -94,7 +82,9 @@ impl<'a> MetricReader<'a> {
             numbers,
             indexes,
             hashes,
-            partition,
+            code_hashes,
+            codes,
+            seen_codes,
             value,
             buffer,
         }
@@ -102,6 +92,7 @@ impl<'a> MetricReader<'a> {
 
     pub fn load_group(&mut self, reader: &mut GroupReader<'a>) -> Result<()> {
         self.row_count = reader.group.get_row_count();
+        self.code_hashes.iter_mut().for_each(CodeHashes::clear_hashes);
         reader.read_field(self.field, &mut self.columns)
     }
 
@@ -127,10 +118,11 @@ impl<'a> MetricReader<'a> {
                     self.visit_numbers(rows, missing_count, |numbers| counts.add_values(thresholds, numbers));
                 }
             }
-            MetricState::Distinct { sketch, pending } => {
-                self.gather_hashes(rows);
-                self.hashes.extend(self.missing.filter(|_| missing_count > 0).map(Value::compute_hash));
-                buffer_values(pending, &self.hashes, |hashes| sketch.add_hashes(hashes));
+            MetricState::Distinct(collector) => {
+                self.collect_hashes(rows, collector);
+                collector.add_hashes(
+                    self.missing.filter(|_| missing_count > 0).map(Value::compute_hash).as_slice(),
+                );
             }
         }
     }
@@ -260,28 +252,49 @@ impl<'a> MetricReader<'a> {
         has_dates
     }
 
-    fn gather_hashes(&mut self, rows: Rows) {
-        self.hashes.clear();
-        for column in &self.columns {
-            let mut hash_code = |code| {
-                column.read_value(code, &mut self.buffer, &mut self.value);
-                self.hashes.extend((!self.value.is_missing()).then(|| self.value.compute_hash()));
-            };
-            let Partition { labels, rows: buffer, .. } = &mut self.partition;
-            labels.clear();
-            if column.may_be_multi_valued() {
-                column.visit_codes(rows, |_, code| labels.push(code));
+    fn collect_hashes(&mut self, rows: Rows, collector: &mut DistinctCollector) {
+        let Self { codes, hashes, .. } = self;
+        self.code_hashes.resize_with(self.columns.len(), CodeHashes::default);
+        for (column, code_hashes) in self.columns.iter().zip(&mut self.code_hashes) {
+            codes.clear();
+            if column.get_value_index().is_none_or(|index| index.is_dense()) {
+                column.gather_codes(rows, &mut self.indexes, codes);
             } else {
-                column.gather_codes(rows, buffer, labels);
+                column.visit_codes(rows, |_, code| codes.push(code));
             }
-            buffer.clear();
-            // Each code is hashed once. The last label is that of rows without a value.
-            _ = self.partition.visit_parts(column.code_count as usize + 1, |code, _, _| {
-                if code < column.code_count {
-                    hash_code(code);
+            if column.has_shared_codes() {
+                deduplicate_codes(codes, column.code_count as usize, &mut self.seen_codes);
+            }
+            for block in codes.chunks(BLOCK_ROW_COUNT as usize) {
+                if has_unshared_integers(column) {
+                    gather_integers(column, block, hashes);
+                    hash_integers(hashes);
+                } else {
+                    hashes.clear();
+                    hashes.extend(block.iter().map(|&code| code_hashes.get_hash(column, code)));
+                    hashes.retain(|&hash| hash != MISSING_HASH);
                 }
-                Ok(())
-            });
+                collector.add_hashes(hashes);
+            }
         }
     }
+}
+
+/// Keeps one of each of `codes` that is below `code_count`. `seen_codes` is all false before and after.
+fn deduplicate_codes(codes: &mut Vec<u32>, code_count: usize, seen_codes: &mut Vec<bool>) {
+    seen_codes.resize(seen_codes.len().max(code_count), false);
+    let (seen_codes, slots, mut distinct_count) = (&mut seen_codes[..code_count], &mut codes[..], 0);
+    for &code in &*slots {
+        if let Some(is_seen) = seen_codes.get_mut(code as usize) {
+            *is_seen = true;
+        }
+    }
+    // Visits the shorter of the two lists.
+    let visits_all_codes = code_count < slots.len();
+    for index in 0..code_count.min(slots.len()) {
+        let code = if visits_all_codes { index as u32 } else { slots[index] };
+        slots[distinct_count] = code;
+        distinct_count += usize::from(seen_codes.get_mut(code as usize).is_some_and(std::mem::take));
+    }
+    codes.truncate(distinct_count);
 }

@@ -8,6 +8,7 @@ mod evaluate;
 mod group;
 mod hits;
 mod indexed;
+mod key_selection;
 mod keys;
 mod leaf;
 mod list_fields;
@@ -21,6 +22,7 @@ mod state;
 mod statistics;
 mod table;
 mod term_counter;
+mod value_hashes;
 
 use std::cmp::Ordering;
 use std::ops::Range;

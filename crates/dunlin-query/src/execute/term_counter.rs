@@ -1,8 +1,8 @@
 //! Collects a top-level `terms` aggregation from a single-valued string column, if its only sub-aggregations are
-//! sums, averages and the like.
+//! sums, averages and the like, or from an integer column if it has none.
 //!
 //! Results are kept by ordinal for as long as row groups have the same dictionary, and then become one run of
-//! [`TermCounts`]. Rows without a string key are handed back to the general path.
+//! [`TermCounts`]. Rows with any other key are handed back to the general path.
 
 use std::sync::Arc;
 
@@ -10,8 +10,9 @@ use dunlin_core::is_step_interrupted;
 
 use super::group::{StoredColumn, ValueColumn};
 use super::rows::Rows;
+use super::value_hashes::{gather_integers, has_only_integers, has_unshared_integers};
 use crate::Value;
-use crate::partial::{PartialStats, TermCounts, TermRun};
+use crate::partial::{IntegerCounts, PartialAggregation, PartialStats, TermCounts, TermRun};
 use crate::plan::aggregation::KeySource;
 
 /// A key before its transform, its row count and its metrics.
@@ -21,6 +22,8 @@ pub(crate) type OtherBucket = (Value, u32, Vec<PartialStats>);
 pub(crate) struct TermCounter<'a> {
     metric_count: usize,
     terms: TermCounts,
+    integers: IntegerCounts,
+    integer_buffer: Vec<u64>,
     /// The values that convert to something other than a string, and `missing`.
     other_buckets: Vec<OtherBucket>,
     /// The column whose ordinals index `counts` and `slots`.
@@ -39,12 +42,15 @@ impl<'a> TermCounter<'a> {
         Self { metric_count, ..Self::default() }
     }
 
-    pub fn accepts_column(column: &ValueColumn) -> bool {
-        matches!(column.stored, StoredColumn::Strings(_)) && !column.may_be_multi_valued()
+    pub fn accepts_column(&self, column: &ValueColumn) -> bool {
+        (matches!(column.stored, StoredColumn::Strings(_))
+            || self.metric_count == 0 && has_only_integers(column))
+            && !column.may_be_multi_valued()
     }
 
     pub fn get_memory_size(&self) -> usize {
         self.terms.get_heap_size()
+            + self.integers.get_heap_size()
             + self.other_buckets.len()
                 * (size_of::<OtherBucket>() + self.metric_count * size_of::<PartialStats>())
     }
@@ -58,6 +64,24 @@ impl<'a> TermCounter<'a> {
         rows: Rows,
         add_metrics: impl FnOnce(&[u32], &mut [PartialStats]),
     ) {
+        if has_unshared_integers(column) {
+            self.codes.clear();
+            column.gather_codes(rows, &mut self.row_buffer, &mut self.codes);
+            let row_count = self.codes.len();
+            if column.get_value_index().is_some_and(|index| !index.is_dense()) {
+                self.codes.retain(|&code| code < column.code_count);
+            }
+            gather_integers(column, &self.codes, &mut self.integer_buffer);
+            if source.transform.can_exclude() {
+                self.integer_buffer
+                    .retain(|&bits| source.transform.includes_term(&Value::Integer(bits as i64)));
+            }
+            self.integer_buffer.iter().for_each(|&bits| self.integers.add_count(bits as i64, 1));
+            if let (Some(key), missing_count @ 1..) = (&source.missing, row_count - self.codes.len()) {
+                self.other_buckets.push((key.clone(), missing_count as u32, Vec::new()));
+            }
+            return;
+        }
         let dictionary = column.get_dictionary_bytes();
         let has_same_codes = self.column.as_ref().is_some_and(|previous| {
             dictionary.is_some()
@@ -93,10 +117,8 @@ impl<'a> TermCounter<'a> {
     }
 
     fn flush_counts(&mut self, source: &KeySource) {
-        let Some(column @ ValueColumn { stored: StoredColumn::Strings(strings), .. }) = &self.column.take()
-        else {
-            return;
-        };
+        let Some(column) = &self.column.take() else { return };
+        let strings = if let StoredColumn::Strings(strings) = &column.stored { Some(strings) } else { None };
         let term_count = self.counts.iter().filter(|&&count| count > 0).count();
         let mut run = TermRun::with_capacity(term_count, term_count * 16, self.metric_count);
         let (mut buffer, mut value) = (Vec::new(), Value::Missing);
@@ -111,7 +133,8 @@ impl<'a> TermCounter<'a> {
                 .map_or(&[][..], |&slot| &self.stats[slot as usize..][..self.metric_count]);
             if code == column.code_count {
                 value = Value::Missing;
-            } else if let term = strings.get_entry_bytes(code, &mut buffer)
+            } else if let Some(strings) = strings
+                && let term = strings.get_entry_bytes(code, &mut buffer)
                 && !can_exclude
                 && column.conversion.keeps_string(term)
             {
@@ -128,15 +151,25 @@ impl<'a> TermCounter<'a> {
                     run.push_term(term.as_bytes(), count.into(), stats)
                 }
                 Value::String(_) => {}
+                Value::Integer(key) if self.metric_count == 0 && source.transform.includes_term(&value) => {
+                    self.integers.add_count(*key, count.into())
+                }
                 _ => self.other_buckets.push((value.clone(), count, stats.to_vec())),
             }
         }
         self.stats.clear();
-        self.terms.add_run(Arc::new(if strings.is_sorted() { run } else { run.sort_terms() }));
+        match strings {
+            Some(strings) if strings.is_sorted() => self.terms.add_run(Arc::new(run)),
+            Some(_) => self.terms.add_unsorted_terms(&run),
+            None => {}
+        }
     }
 
-    pub fn into_results(mut self, source: &KeySource) -> (TermCounts, Vec<OtherBucket>) {
+    pub fn into_results(mut self, source: &KeySource) -> (PartialAggregation, Vec<OtherBucket>) {
         self.flush_counts(source);
-        (self.terms, self.other_buckets)
+        let terms = (!self.terms.is_empty()).then_some(PartialAggregation::TermCounts(self.terms));
+        let integers =
+            (!self.integers.is_empty()).then(|| PartialAggregation::IntegerCounts(Box::new(self.integers)));
+        (terms.unwrap_or_default().combine_terms(integers.unwrap_or_default()), self.other_buckets)
     }
 }

@@ -15,7 +15,9 @@ use dunlin_core::{
 use dunlin_date::Rounding;
 use path::{PathTarget, ResolvedPath};
 
-use crate::partial::{PartialAggregation, PartialBucket, PartialStats, QuantileSketch, WORK_PER_BUCKET};
+use crate::partial::{
+    PartialAggregation, PartialBucket, PartialStats, QuantileSketch, TermOrder, WORK_PER_BUCKET,
+};
 use crate::*;
 
 /// The results of aggregations in all buckets together; each percentile counts as one.
@@ -125,7 +127,7 @@ fn check_bucket_count(bucket_count: usize) -> Result<()> {
 }
 
 /// The order by count, if any, and then by key, if those alone select the buckets of `terms`.
-fn find_term_order(terms: &TermsAggregation) -> Option<(Option<SortOrder>, SortOrder)> {
+fn find_term_order(terms: &TermsAggregation) -> Option<TermOrder> {
     let mut count_order = terms.order.is_empty().then_some(SortOrder::Descending);
     for BucketOrder { path, order } in &terms.order {
         match path.as_str() {
@@ -135,6 +137,23 @@ fn find_term_order(terms: &TermsAggregation) -> Option<(Option<SortOrder>, SortO
         }
     }
     (terms.min_doc_count > 0).then_some((count_order, SortOrder::Ascending))
+}
+
+/// The selected buckets and the sum of the other counts, if `partial` can select them without creating all buckets.
+fn select_counted_buckets(
+    terms: &TermsAggregation,
+    partial: &PartialAggregation,
+) -> Result<Option<(Vec<PartialBucket>, u64)>> {
+    let (size, min_count) = (terms.size as usize, terms.min_doc_count);
+    Ok(match (partial, find_term_order(terms)) {
+        (PartialAggregation::TermCounts(counts), Some(order)) => {
+            Some(counts.select_buckets(size, min_count, order)?)
+        }
+        (PartialAggregation::IntegerCounts(counts), Some(order)) => {
+            Some(counts.select_buckets(size, min_count, order))
+        }
+        _ => None,
+    })
 }
 
 fn find_bucket<'a>(buckets: &'a [PartialBucket], key: &BucketKey) -> Option<&'a PartialBucket> {
@@ -229,11 +248,8 @@ impl Finalizer<'_> {
                 AggregationResult::SingleBucket(self.finalize_bucket(aggregation, &candidate, parent)?)
             }
             AggregationKind::Terms(terms)
-                if let PartialAggregation::TermCounts(counts) = partial
-                    && let Some(order) = find_term_order(terms) =>
+                if let Some((buckets, other_count)) = select_counted_buckets(terms, partial)? =>
             {
-                let (buckets, other_count) =
-                    counts.select_buckets(terms.size as usize, terms.min_doc_count, order)?;
                 let mut result = self.finalize_buckets(aggregation, &buckets, parent)?;
                 if let AggregationResult::Buckets { other_doc_count, .. } = &mut result {
                     *other_doc_count += other_count;

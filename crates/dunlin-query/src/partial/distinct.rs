@@ -2,6 +2,7 @@
 //!
 //! Invariant: the state is a function of the set of hashes, not of the order of additions and merges.
 
+use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
 /// Elasticsearch's default `precision_threshold`.
@@ -28,6 +29,60 @@ fn update_registers(registers: &mut [u8], hashes: &[u64]) {
         let rank = (hash | 1 << (64 - INDEX_BITS)).trailing_zeros() as u8 + 1;
         if let Some(register) = registers.get_mut((hash >> (64 - INDEX_BITS)) as usize) {
             *register = rank.max(*register);
+        }
+    }
+}
+
+/// Builds a [`DistinctSketch`] from hashes that mostly repeat, and sorts them only once.
+pub(crate) enum DistinctCollector {
+    Hashes(HashTable<u64>),
+    Registers(Vec<u8>),
+}
+
+impl Default for DistinctCollector {
+    fn default() -> Self {
+        Self::Hashes(HashTable::new())
+    }
+}
+
+impl DistinctCollector {
+    pub fn add_hashes(&mut self, new_hashes: &[u64]) {
+        let hashes = match self {
+            Self::Registers(registers) => return update_registers(registers, new_hashes),
+            Self::Hashes(hashes) => hashes,
+        };
+        if hashes.is_empty() {
+            hashes.reserve(new_hashes.len().min(MAX_EXACT_COUNT), |&hash| hash);
+        }
+        for (index, &hash) in new_hashes.iter().enumerate() {
+            if hashes.find(hash, |&other| other == hash).is_some() {
+                continue;
+            }
+            if hashes.len() == MAX_EXACT_COUNT {
+                let mut registers = vec![0; REGISTER_COUNT];
+                hashes.iter().for_each(|&hash| update_registers(&mut registers, &[hash]));
+                update_registers(&mut registers, &new_hashes[index..]);
+                return *self = Self::Registers(registers);
+            }
+            hashes.insert_unique(hash, hash, |&hash| hash);
+        }
+    }
+
+    pub fn get_heap_size(&self) -> usize {
+        match self {
+            Self::Hashes(hashes) => hashes.allocation_size(),
+            Self::Registers(registers) => registers.capacity(),
+        }
+    }
+
+    pub fn into_sketch(self) -> DistinctSketch {
+        match self {
+            Self::Hashes(hashes) => {
+                let mut hashes: Vec<_> = hashes.into_iter().collect();
+                hashes.sort_unstable();
+                DistinctSketch::Hashes(hashes)
+            }
+            Self::Registers(registers) => DistinctSketch::Registers(registers),
         }
     }
 }
@@ -110,9 +165,9 @@ mod tests {
             let (mut whole, mut merged) = (DistinctSketch::default(), DistinctSketch::default());
             whole.add_hashes(&hashes);
             for block in hashes.chunks(2_500).chain(hashes.rchunks(7_000)) {
-                let mut part = DistinctSketch::default();
+                let mut part = DistinctCollector::default();
                 part.add_hashes(block);
-                merged.merge(&part);
+                merged.merge(&part.into_sketch());
             }
             assert_eq!(whole.estimate_count(), merged.estimate_count());
             let tolerance = if count <= 3_000 { 0 } else { count as u64 / 40 };

@@ -5,30 +5,36 @@
 
 mod distinct;
 pub(crate) mod hit_order;
+mod integer_counts;
 mod quantiles;
 mod ranks;
 mod sum;
 mod term_counts;
+mod term_selection;
 
 use std::borrow::{Borrow, Cow};
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-pub(crate) use distinct::DistinctSketch;
+pub(crate) use distinct::{DistinctCollector, DistinctSketch};
 use dunlin_core::{Error, Result, format_error, is_step_interrupted};
 use hit_order::{HitOrder, collapse_hits, compare_with_missing};
+pub(crate) use integer_counts::IntegerCounts;
 pub(crate) use quantiles::QuantileSketch;
 pub(crate) use ranks::{RankCounts, sort_thresholds};
 use serde::{Deserialize, Serialize};
 pub(crate) use sum::PartialStats;
 pub(crate) use term_counts::{TermCounts, TermRun};
+pub(crate) use term_selection::TermOrder;
+use term_selection::select_terms;
 
+use crate::request::nested_terms::MAX_SINGLE_PASS_BYTES;
 use crate::{
     Aggregation, AggregationKind, BucketKey, CompositeAggregation, Hit, ScoringStatistics, SearchRequest,
     TermStatistics, Value, ValueKinds,
 };
 
-/// The memory that the aggregations of one search may hold before buckets are selected: about three million
+/// The memory that the aggregations of one pass may hold before buckets are selected: about three million
 /// terms without sub-aggregations.
 pub const MAX_AGGREGATION_BYTES: usize = 256 << 20;
 /// For merging or finalizing a bucket, in the units of `check_step`.
@@ -78,6 +84,8 @@ pub(crate) enum PartialAggregation {
     },
     Ranks(RankCounts),
     Table(Box<crate::table::partial::PartialTable>),
+    /// A `terms` aggregation of integers without children.
+    IntegerCounts(Box<IntegerCounts>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,6 +102,12 @@ pub(crate) fn create_memory_error() -> Error {
         "the aggregations need more than {} MiB for exact counts; narrow the query or page with a composite aggregation",
         MAX_AGGREGATION_BYTES >> 20
     )
+}
+
+/// Whether `error` is [`create_memory_error`], possibly with a context.
+pub(crate) fn is_memory_error(error: &Error) -> bool {
+    let expected = create_memory_error();
+    error.kind == expected.kind && error.to_string().contains(&expected.to_string())
 }
 
 impl PartialResult {
@@ -125,7 +139,14 @@ impl PartialResult {
                 None => drop(self.fields.insert(path.clone(), *kinds)),
             }
         }
-        if self.aggregation_bytes > request.get_max_aggregation_bytes() {
+        let has_excess_keys = |(partial, aggregation): (&PartialAggregation, &Aggregation)| {
+            matches!((partial, aggregation.get_single_pass_key_limit()),
+                (PartialAggregation::Buckets(buckets), Some(limit)) if buckets.len() > limit)
+        };
+        if self.aggregation_bytes > MAX_SINGLE_PASS_BYTES
+            && (self.aggregation_bytes > request.get_max_aggregation_bytes()
+                || self.aggregations.iter().zip(&request.aggregations).any(has_excess_keys))
+        {
             Err(create_memory_error())
         } else {
             Ok(())
@@ -231,11 +252,24 @@ pub(crate) fn get_list_heap_size(partials: &[PartialAggregation]) -> usize {
 }
 
 impl PartialAggregation {
+    /// Merges two results of a `terms` aggregation without top hits, and copies nothing if one is empty.
+    pub fn combine_terms(mut self, other: Self) -> Self {
+        if let Self::Empty = self {
+            return other;
+        }
+        if !matches!(other, Self::Empty) {
+            self.merge(&other, None);
+        }
+        self
+    }
+
     /// Returns the change in heap size.
     pub fn merge(&mut self, other: &Self, aggregation: Option<&Aggregation>) -> isize {
         let kind = aggregation.map(|aggregation| &aggregation.kind);
-        if let (Self::Buckets(buckets), Self::Buckets(_) | Self::TimeCounts(_) | Self::TermCounts(_)) =
-            (&mut *self, other)
+        if let (
+            Self::Buckets(buckets),
+            Self::Buckets(_) | Self::TimeCounts(_) | Self::TermCounts(_) | Self::IntegerCounts(_),
+        ) = (&mut *self, other)
         {
             let children = aggregation.map_or(&[][..], |aggregation| &aggregation.children);
             let added_bytes = merge_buckets(buckets, &other.list_buckets(), children);
@@ -246,12 +280,15 @@ impl PartialAggregation {
         match (&mut *self, other, kind) {
             (Self::Empty, ..) => *self = other.clone(),
             // Another index declares the field as an alias of the time column, or some terms are not strings.
-            (Self::TimeCounts(_) | Self::TermCounts(_), Self::Buckets(_), _) => {
+            (Self::TimeCounts(_), Self::Buckets(_), _)
+            | (Self::TermCounts(_), Self::Buckets(_) | Self::IntegerCounts(_), _)
+            | (Self::IntegerCounts(_), Self::Buckets(_) | Self::TermCounts(_), _) => {
                 *self = Self::Buckets(self.list_buckets().into_owned());
                 self.merge(other, aggregation);
             }
             (Self::TimeCounts(counts), Self::TimeCounts(others), _) => merge_time_counts(counts, others),
             (Self::TermCounts(counts), Self::TermCounts(others), _) => counts.merge(others),
+            (Self::IntegerCounts(counts), Self::IntegerCounts(others), _) => counts.merge(others),
             (Self::Stats(stats), Self::Stats(other), _) => stats.merge(other),
             (Self::Distinct(sketch), Self::Distinct(other), _) => sketch.merge(other),
             (Self::Table(own), Self::Table(other), Some(AggregationKind::Table(table))) => {
@@ -278,6 +315,7 @@ impl PartialAggregation {
             Self::Buckets(buckets) => buckets.iter().map(PartialBucket::get_memory_size).sum(),
             Self::TimeCounts(counts) => size_of_val(&counts[..]),
             Self::TermCounts(counts) => counts.get_heap_size(),
+            Self::IntegerCounts(counts) => size_of::<IntegerCounts>() + counts.get_heap_size(),
             Self::Distinct(sketch) => sketch.get_heap_size(),
             Self::Table(table) => table.get_heap_size(),
             Self::Ranks(counts) => counts.get_heap_size(),
@@ -296,6 +334,7 @@ impl PartialAggregation {
             Self::Buckets(buckets) => buckets.into(),
             Self::TimeCounts(counts) => counts.iter().map(create_bucket).collect(),
             Self::TermCounts(counts) => counts.list_buckets().into(),
+            Self::IntegerCounts(counts) => counts.list_buckets().into(),
             _ => Cow::Borrowed(&[]),
         }
     }

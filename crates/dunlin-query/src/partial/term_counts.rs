@@ -1,18 +1,22 @@
 //! The counts of a `terms` aggregation on strings, with the statistics of its sub-aggregations if it has no others.
 //!
 //! Dictionaries are sorted, so each row group gives a sorted run without hashing, and runs merge in linear
-//! time. A run has all its terms in one buffer, so a term costs no allocation.
+//! time. A run has all its terms in one buffer, so a term costs no allocation. The entries of text columns are in
+//! no order and have long common prefixes, so they go into a hash table instead.
 //!
-//! Invariant: the terms of a run are ascending and distinct. A term may occur in several runs.
+//! Invariant: the terms of a run are ascending and distinct. A term may occur in several runs and in the table.
+
+mod table;
 
 use std::cmp::Ordering;
 use std::sync::Arc;
 
 use dunlin_core::{Result, format_error, is_job_cancelled};
 use serde::{Deserialize, Serialize};
+use table::TermTable;
 
-use super::{PartialAggregation, PartialBucket, PartialStats};
-use crate::{BucketKey, SortOrder, Value};
+use super::{PartialAggregation, PartialBucket, PartialStats, TermOrder, select_terms};
+use crate::{BucketKey, Value};
 
 /// Terms are compared and copied in blocks of this many bytes, which avoids calls and branches on their length.
 const BLOCK_BYTES: usize = 16;
@@ -76,7 +80,7 @@ impl TermRun {
         }
     }
 
-    /// `term` is UTF-8. Unless terms are pushed in ascending order, [`Self::sort_terms`] must follow.
+    /// `term` is UTF-8. Unless terms are pushed in ascending order, only [`TermCounts::add_unsorted_terms`] takes them.
     #[inline]
     pub fn push_term(&mut self, term: &[u8], count: u64, stats: &[PartialStats]) {
         self.push_entry(Entry { padded_term: term, length: term.len(), count, stats });
@@ -119,16 +123,17 @@ impl TermRun {
         (first_index..).map_while(|index| self.get_entry(index))
     }
 
-    /// Also combines equal terms.
-    pub fn sort_terms(&self) -> Self {
-        let mut entries: Vec<_> = self.list_entries(0).collect();
-        entries.sort_unstable_by(Entry::compare_terms);
-        let mut sorted = Self::with_capacity(entries.len(), self.text.len(), self.metric_count);
-        for equals in entries.chunk_by(|left, right| left.get_term() == right.get_term()) {
-            sorted.push_entry(equals[0]);
-            equals[1..].iter().for_each(|&entry| sorted.add_to_last_entry(entry));
-        }
-        sorted
+    fn compare_entries(&self, left_index: usize, right_index: usize) -> Ordering {
+        let entries = self.get_entry(left_index).zip(self.get_entry(right_index));
+        entries.map_or(Ordering::Equal, |(left, right)| left.compare_terms(&right))
+    }
+
+    /// `entry` has the same term as the one at `index`, for which [`Self::get_entry`] succeeds.
+    #[inline(always)]
+    fn add_to_entry(&mut self, index: usize, entry: Entry) {
+        self.entries[index].1 += entry.count;
+        let stats = self.stats[index * self.metric_count..].iter_mut();
+        stats.zip(entry.stats).for_each(|(own, other)| own.merge(other));
     }
 
     fn has_same_terms(&self, other: &Self) -> bool {
@@ -167,9 +172,7 @@ impl TermRun {
                 remaining.push_entry(entry);
                 continue;
             }
-            self.entries[index].1 += entry.count;
-            let stats = self.stats[index * self.metric_count..].iter_mut();
-            stats.zip(entry.stats).for_each(|(own, other)| own.merge(other));
+            self.add_to_entry(index, entry);
             index += 1;
         }
         remaining
@@ -229,11 +232,19 @@ impl TermRun {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TermCounts {
     runs: Vec<Arc<TermRun>>,
+    table: Option<Box<TermTable>>,
 }
 
 impl TermCounts {
     pub fn is_empty(&self) -> bool {
-        self.runs.is_empty()
+        self.runs.is_empty() && self.table.is_none()
+    }
+
+    /// The entries of `terms` are in any order, and may repeat.
+    pub fn add_unsorted_terms(&mut self, terms: &TermRun) {
+        if !terms.entries.is_empty() {
+            self.table.get_or_insert_default().add_terms(terms);
+        }
     }
 
     pub fn add_run(&mut self, mut run: Arc<TermRun>) {
@@ -263,10 +274,16 @@ impl TermCounts {
 
     pub fn merge(&mut self, other: &Self) {
         other.runs.iter().for_each(|run| self.add_run(run.clone()));
+        other.table.iter().for_each(|table| self.add_unsorted_terms(&table.terms));
+        // Finalization would otherwise copy the table to add the runs.
+        if let Some(table) = &mut self.table {
+            self.runs.drain(..).for_each(|run| table.add_terms(&run));
+        }
     }
 
     pub fn get_heap_size(&self) -> usize {
-        self.runs.iter().map(|run| run.get_heap_size()).sum()
+        self.runs.iter().map(|run| run.get_heap_size()).sum::<usize>()
+            + self.table.as_deref().map_or(0, TermTable::get_heap_size)
     }
 
     fn merge_runs(&self, is_cancelled: fn() -> bool) -> Option<Arc<TermRun>> {
@@ -275,37 +292,51 @@ impl TermCounts {
         runs.try_fold(shortest, |merged, run| run.merge_with(&merged, is_cancelled).map(Arc::new))
     }
 
-    pub fn list_buckets(&self) -> Vec<PartialBucket> {
-        let run = self.merge_runs(|| false).expect("is_cancelled is always false");
-        (0..run.entries.len()).filter_map(|index| run.create_bucket(index)).collect()
+    /// Calls `visit` with a run that has each term once, in no order. Returns `None` once `is_cancelled` returns true.
+    fn visit_distinct_terms<T>(
+        &self,
+        is_cancelled: fn() -> bool,
+        visit: impl FnOnce(&TermRun) -> T,
+    ) -> Option<T> {
+        let run = self.merge_runs(is_cancelled)?;
+        Some(match self.table.as_deref() {
+            None => visit(&run),
+            Some(table) if run.entries.is_empty() => visit(&table.terms),
+            Some(table) => {
+                let mut table = table.clone();
+                table.add_terms(&run);
+                visit(&table.terms)
+            }
+        })
     }
 
-    /// The first `size` terms with at least `min_count` in ascending order of key, and the sum of all other counts.
-    /// Terms are ranked by their count in `count_order`, if there is one, and then by key in `key_order`.
+    pub fn list_buckets(&self) -> Vec<PartialBucket> {
+        let list_buckets = |run: &TermRun| {
+            let mut indexes: Vec<_> = (0..run.entries.len()).collect();
+            indexes.sort_unstable_by(|&left, &right| run.compare_entries(left, right));
+            indexes.into_iter().filter_map(|index| run.create_bucket(index)).collect()
+        };
+        self.visit_distinct_terms(|| false, list_buckets).expect("is_cancelled is always false")
+    }
+
+    /// See [`select_terms`].
     pub fn select_buckets(
         &self,
         size: usize,
         min_count: u64,
-        (count_order, key_order): (Option<SortOrder>, SortOrder),
+        order: TermOrder,
     ) -> Result<(Vec<PartialBucket>, u64)> {
-        let run = self
-            .merge_runs(is_job_cancelled)
-            .ok_or_else(|| format_error!(Cancelled, "the request was cancelled"))?;
-        let get_count = |index: usize| run.entries[index].1;
-        let mut indexes: Vec<usize> =
-            (0..run.entries.len()).filter(|&index| get_count(index) >= min_count).collect();
-        if size < indexes.len() {
-            indexes.select_nth_unstable_by(size, |&left, &right| {
-                let compare_counts =
-                    |order: SortOrder| order.apply_to(get_count(left).cmp(&get_count(right)));
-                count_order.map_or(Ordering::Equal, compare_counts).then(key_order.apply_to(left.cmp(&right)))
-            });
-            indexes.truncate(size);
-            indexes.sort_unstable();
-        }
-        let total: u64 = run.entries.iter().map(|entry| entry.1).sum();
-        let other_count = total - indexes.iter().map(|&index| get_count(index)).sum::<u64>();
-        Ok((indexes.into_iter().filter_map(|index| run.create_bucket(index)).collect(), other_count))
+        let select_buckets = |run: &TermRun| {
+            let counts = run.entries.iter().map(|entry| entry.1).enumerate();
+            let compare_keys = |left: &usize, right: &usize| match self.table {
+                Some(_) => run.compare_entries(*left, *right),
+                None => left.cmp(right),
+            };
+            let (selected, other_count) = select_terms(counts, size, min_count, order, compare_keys);
+            (selected.into_iter().filter_map(|entry| run.create_bucket(entry.0)).collect(), other_count)
+        };
+        self.visit_distinct_terms(is_job_cancelled, select_buckets)
+            .ok_or_else(|| format_error!(Cancelled, "the request was cancelled"))
     }
 }
 
@@ -317,23 +348,34 @@ mod tests {
 
     #[test]
     fn merged_runs_agree_with_a_map() {
-        let mut random = fastrand::Rng::with_seed(1);
-        let (mut counts, mut expected) = (TermCounts::default(), BTreeMap::<String, u64>::new());
-        for run_number in 0..200 {
-            let mut run = TermRun::with_capacity(0, 0, 0);
-            for _ in 0..random.usize(..if run_number % 2 == 0 { 60 } else { 600 }) {
-                // Common prefixes that end on either side of each block boundary.
-                let mut term = "a".repeat(random.usize(..50));
-                term.extend((0..random.usize(..3)).filter_map(|_| random.choice(['\0', 'b', 'é'])));
-                run.push_term(term.as_bytes(), 2, &[]);
-                *expected.entry(term).or_default() += 2;
+        for has_unsorted_terms in [false, true] {
+            let mut random = fastrand::Rng::with_seed(1);
+            let (mut counts, mut expected) = (TermCounts::default(), BTreeMap::<String, u64>::new());
+            for run_number in 0..200 {
+                let (mut unsorted, mut run_counts) = (TermRun::default(), BTreeMap::<String, u64>::new());
+                for _ in 0..random.usize(..if run_number % 2 == 0 { 60 } else { 600 }) {
+                    // Common prefixes that end on either side of each block boundary.
+                    let mut term = "a".repeat(random.usize(..50));
+                    term.extend((0..random.usize(..3)).filter_map(|_| random.choice(['\0', 'b', 'é'])));
+                    unsorted.push_term(term.as_bytes(), 2, &[]);
+                    *run_counts.entry(term.clone()).or_default() += 2;
+                    *expected.entry(term).or_default() += 2;
+                }
+                if has_unsorted_terms && run_number % 3 == 0 {
+                    let mut part = TermCounts::default();
+                    part.add_unsorted_terms(&unsorted);
+                    counts.merge(&part);
+                    counts = postcard::from_bytes(&postcard::to_allocvec(&counts).unwrap()).unwrap();
+                } else {
+                    let mut run = TermRun::default();
+                    run_counts.iter().for_each(|(term, &count)| run.push_term(term.as_bytes(), count, &[]));
+                    counts.add_run(Arc::new(run));
+                }
             }
-            counts.add_run(Arc::new(run.sort_terms()));
+            let actual = counts.list_buckets().into_iter().map(|bucket| (bucket.key, bucket.doc_count));
+            assert!(actual.eq(
+                expected.into_iter().map(|(term, count)| (BucketKey::Value(Value::String(term)), count))
+            ));
         }
-        let actual = counts.list_buckets().into_iter().map(|bucket| (bucket.key, bucket.doc_count));
-        assert!(
-            actual
-                .eq(expected.into_iter().map(|(term, count)| (BucketKey::Value(Value::String(term)), count)))
-        );
     }
 }

@@ -38,6 +38,8 @@ pub(crate) struct AggregationPlan {
     pub parent_hashes: Option<Vec<u64>>,
     /// See [`TermsAggregation::selected_hashes`]. With `hashes_keys`, the others share the key `Value::Missing`.
     pub selected_hashes: Option<Vec<u64>>,
+    /// See [`Aggregation::get_single_pass_key_limit`]. It applies only at the top level.
+    pub single_pass_key_limit: Option<usize>,
     /// Each key extends the path hash for `children`.
     pub hashes_keys: bool,
     /// For `multi_terms`: the only child is the next source, whose buckets replace those of this one.
@@ -51,6 +53,7 @@ impl AggregationPlan {
             children,
             parent_hashes: None,
             selected_hashes: None,
+            single_pass_key_limit: None,
             hashes_keys: false,
             joins_child_keys: false,
         }
@@ -99,22 +102,18 @@ pub(crate) struct KeySource {
     pub transform: KeyTransform,
 }
 
+#[expect(clippy::large_enum_variant, reason = "a plan has one per aggregation")]
 pub(crate) enum KeyTransform {
     Terms {
         include: Option<KeyFilter>,
         exclude: Option<KeyFilter>,
+        /// See [`TermsAggregation::key_partition`].
+        partition: Option<(u32, u32)>,
     },
     /// The key is the number of intervals above `offset`, times `scale`.
-    Histogram {
-        interval: f64,
-        offset: f64,
-        scale: f64,
-    },
+    Histogram { interval: f64, offset: f64, scale: f64 },
     /// The key is an integer of milliseconds, or with `has_date_keys` a date.
-    DateHistogram {
-        rounding: Rounding,
-        has_date_keys: bool,
-    },
+    DateHistogram { rounding: Rounding, has_date_keys: bool },
 }
 
 pub(crate) enum KeyFilter {
@@ -146,12 +145,16 @@ impl KeyFilter {
 
 impl KeyTransform {
     pub fn can_exclude(&self) -> bool {
-        matches!(self, Self::Terms { include, exclude } if include.is_some() || exclude.is_some())
+        matches!(self, Self::Terms { include, exclude, partition }
+            if include.is_some() || exclude.is_some() || partition.is_some())
     }
 
     pub fn includes_term(&self, value: &Value) -> bool {
-        let Self::Terms { include, exclude } = self else { return true };
-        include.as_ref().is_none_or(|filter| filter.contains(value))
+        let Self::Terms { include, exclude, partition } = self else { return true };
+        // The high bits are independent of `KeyFilter::Partition`.
+        partition.is_none_or(|(index, count)| {
+            ((value.compute_hash() >> 32) as u32).checked_rem(count) == Some(index)
+        }) && include.as_ref().is_none_or(|filter| filter.contains(value))
             && !exclude.as_ref().is_some_and(|filter| filter.contains(value))
     }
 
@@ -445,7 +448,8 @@ impl Compiler<'_> {
         operation: Operation,
         mut children: Vec<AggregationPlan>,
     ) -> Result<AggregationPlan> {
-        let hashes_keys = terms.parent_hashes.is_some() && has_parent_hashes(&children);
+        let hashes_keys =
+            terms.selected_hashes.is_some() || terms.parent_hashes.is_some() && has_parent_hashes(&children);
         let mut joins_child_keys = false;
         for source in terms.extra_sources.iter().rev() {
             let operation = self.compile_terms(&TermsAggregation::new(source.clone()))?;
@@ -464,6 +468,7 @@ impl Compiler<'_> {
         let transform = KeyTransform::Terms {
             include: self.compile_key_filter(&terms.include, field.get_conversion())?,
             exclude: self.compile_key_filter(&terms.exclude, field.get_conversion())?,
+            partition: terms.key_partition,
         };
         Ok(Operation::Keys(KeySource { field, missing, transform }))
     }
@@ -481,6 +486,7 @@ impl Compiler<'_> {
             Ok(AggregationPlan {
                 parent_hashes: terms.parent_hashes.clone(),
                 selected_hashes: terms.selected_hashes.clone(),
+                single_pass_key_limit: aggregation.get_single_pass_key_limit(),
                 ..plan
             })
         };
@@ -694,7 +700,7 @@ impl Compiler<'_> {
         for (index, source) in request.sources.iter().enumerate() {
             let (usage, transform) = match &source.kind {
                 CompositeSourceKind::Terms => {
-                    (Usage::Keys, KeyTransform::Terms { include: None, exclude: None })
+                    (Usage::Keys, KeyTransform::Terms { include: None, exclude: None, partition: None })
                 }
                 CompositeSourceKind::Histogram { interval } => (
                     Usage::Numbers,

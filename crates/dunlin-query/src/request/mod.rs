@@ -7,6 +7,7 @@ mod display;
 pub(crate) mod nested_terms;
 mod query;
 mod term_listing;
+mod terms_passes;
 mod weight;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ pub use checks::MAX_TERM_COUNT;
 pub use clause_list::*;
 pub use query::*;
 use serde::{Deserialize, Serialize};
+pub use terms_passes::TermsPasses;
 
 use crate::{ScoringStatistics, TypeConflict, Value};
 

@@ -1,23 +1,54 @@
-//! Runs nested `terms` aggregations breadth first: one pass selects the buckets of each level, and the next level is
+//! Runs `terms` aggregations breadth first: one pass selects the buckets of each level, and their children are
 //! collected only inside those. The level of a `terms` aggregation is the number of `terms` aggregations around it.
 //!
 //! Invariant: on the same rows, the result equals that of a single pass. A bucket's count and rank never depend on a
 //! `terms` aggregation inside it, and a hash collision only collects rows that finalization discards.
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use super::{Aggregation, AggregationKind, SearchRequest};
+use super::{Aggregation, AggregationKind, SearchRequest, TermsAggregation};
 use crate::partial::MAX_AGGREGATION_BYTES;
+use crate::value::hash_integer;
 use crate::{AggregationResult, BucketKey, SearchResult, Value};
 
 /// The hash of an empty path of keys.
 pub(crate) const ROOT_PATH_HASH: u64 = 0;
 
 /// Past this, most of a single pass would build buckets that are not selected. See `journal/nested-terms.md`.
-const MAX_SINGLE_PASS_BYTES: usize = 512 << 10;
+pub(crate) const MAX_SINGLE_PASS_BYTES: usize = 512 << 10;
 
 pub(crate) fn extend_path_hash(path_hash: u64, key: &Value) -> u64 {
-    xxh3_64_with_seed(&key.compute_hash().to_le_bytes(), path_hash)
+    extend_path_by_hash(path_hash, key.compute_hash())
+}
+
+/// For a constant `path_hash`, this is one addition.
+#[inline(always)]
+pub(crate) fn extend_path_by_hash(path_hash: u64, key_hash: u64) -> u64 {
+    hash_integer(path_hash as i64).rotate_left(32).wrapping_add(key_hash)
+}
+
+impl TermsAggregation {
+    /// With a `min_doc_count` of 0, a key that is not counted would become a candidate without rows.
+    fn can_select_keys(&self) -> bool {
+        self.min_doc_count > 0 && self.extra_sources.is_empty()
+    }
+
+    fn may_be_ordered_by(&self, child: &Aggregation) -> bool {
+        self.order.iter().any(|order| order.path.contains(&child.name))
+    }
+}
+
+impl Aggregation {
+    /// For a top-level `terms` aggregation: the number of keys past which a pass that holds over
+    /// [`MAX_SINGLE_PASS_BYTES`] fails, so that its children are collected only for the selected keys.
+    pub(crate) fn get_single_pass_key_limit(&self) -> Option<usize> {
+        let AggregationKind::Terms(terms) = &self.kind else { return None };
+        // A sum or an average costs less than a second pass.
+        let is_deferred = |child: &Aggregation| {
+            !matches!(child.kind, AggregationKind::Metric { .. } | AggregationKind::Pipeline(_))
+                && !terms.may_be_ordered_by(child)
+        };
+        (terms.parent_hashes.is_none() && terms.can_select_keys() && self.children.iter().any(is_deferred))
+            .then_some((terms.size as usize).saturating_mul(4))
+    }
 }
 
 impl SearchRequest {
@@ -32,17 +63,31 @@ impl SearchRequest {
         if is_single_pass { MAX_SINGLE_PASS_BYTES } else { MAX_AGGREGATION_BYTES }
     }
 
-    /// The request that selects the buckets of `level`. Earlier levels have had [`Self::apply_selection`].
-    pub fn create_selection_request(&self, level: usize) -> Self {
+    /// The request that selects the buckets of `level`, among the keys of `partition` if there is one. Earlier levels
+    /// have had [`Self::apply_selection`].
+    pub fn create_selection_request(&self, level: usize, partition: Option<(u32, u32)>) -> Self {
         let mut request = Self { from: 0, size: 0, ..self.clone() };
-        truncate_levels(&mut request.aggregations, level + 1);
+        truncate_levels(&mut request.aggregations, level + 1, partition);
         request
     }
 
-    /// Restricts the level after `level` to the buckets of `result`, the result of [`Self::create_selection_request`].
-    pub fn apply_selection(&mut self, level: usize, result: &SearchResult) {
-        assign_parent_hashes(&mut self.aggregations, &[(ROOT_PATH_HASH, &result.aggregations)], level + 2);
+    /// Restricts `level` and its children to the buckets of `results`, those of [`Self::create_selection_request`] for
+    /// every partition.
+    pub fn apply_selection(&mut self, level: usize, results: &[SearchResult]) {
+        let roots: Vec<_> = results.iter().map(|result| (ROOT_PATH_HASH, &result.aggregations[..])).collect();
+        assign_parent_hashes(&mut self.aggregations, &roots, level + 1);
     }
+
+    pub(super) fn can_partition_level(&self, level: usize) -> bool {
+        has_selectable_terms(&self.aggregations, level)
+    }
+}
+
+fn has_selectable_terms(aggregations: &[Aggregation], level: usize) -> bool {
+    aggregations.iter().any(|aggregation| match &aggregation.kind {
+        AggregationKind::Terms(terms) if level == 0 => terms.can_select_keys(),
+        _ => has_selectable_terms(&aggregation.children, level - usize::from(is_terms(aggregation))),
+    })
 }
 
 fn is_terms(aggregation: &Aggregation) -> bool {
@@ -67,15 +112,23 @@ fn count_levels(aggregations: &[Aggregation]) -> usize {
     counts.max().unwrap_or(0)
 }
 
-/// Empties the levels after the first `level_count`. Removes pipelines, which could drop a bucket for being empty.
-fn truncate_levels(aggregations: &mut Vec<Aggregation>, level_count: usize) {
+/// Keeps only the children of the last of `level_count` levels that its order needs, and empties the later levels.
+/// Removes pipelines, which could drop a bucket for being empty.
+fn truncate_levels(aggregations: &mut Vec<Aggregation>, level_count: usize, partition: Option<(u32, u32)>) {
     aggregations.retain(|aggregation| !is_pipeline(aggregation));
     for aggregation in aggregations {
-        if let (AggregationKind::Terms(terms), 0) = (&mut aggregation.kind, level_count) {
-            (terms.parent_hashes, terms.min_doc_count) = (Some(Vec::new()), 1);
+        match (&mut aggregation.kind, level_count) {
+            (AggregationKind::Terms(terms), 0) => {
+                (terms.parent_hashes, terms.min_doc_count) = (Some(Vec::new()), 1);
+            }
+            (AggregationKind::Terms(terms), 1) => {
+                terms.key_partition = partition.filter(|_| terms.can_select_keys());
+                aggregation.children.retain(|child| terms.may_be_ordered_by(child));
+            }
+            _ => {}
         }
         let remaining_count = level_count.saturating_sub(is_terms(aggregation).into());
-        truncate_levels(&mut aggregation.children, remaining_count);
+        truncate_levels(&mut aggregation.children, remaining_count, partition);
     }
 }
 
@@ -87,14 +140,12 @@ fn list_hashes(buckets: &[(u64, &[AggregationResult])]) -> Vec<u64> {
 }
 
 /// `parents` has the path hash and the results, without pipelines, of each bucket that contains `aggregations`.
+/// The results cover `level_count` levels.
 fn assign_parent_hashes(
     aggregations: &mut [Aggregation],
     parents: &[(u64, &[AggregationResult])],
     level_count: usize,
 ) {
-    if level_count == 0 {
-        return;
-    }
     for (index, aggregation) in
         aggregations.iter_mut().filter(|aggregation| !is_pipeline(aggregation)).enumerate()
     {
@@ -102,6 +153,12 @@ fn assign_parent_hashes(
             terms.parent_hashes = Some(list_hashes(parents));
         }
         let (is_level, mut selected) = (is_terms(aggregation), Vec::new());
+        if level_count == 0 {
+            if !is_level {
+                assign_parent_hashes(&mut aggregation.children, parents, 0);
+            }
+            continue;
+        }
         for &(path_hash, results) in parents {
             let buckets = match results.get(index) {
                 Some(AggregationResult::Buckets { buckets, .. }) => &buckets[..],
@@ -117,10 +174,8 @@ fn assign_parent_hashes(
                 selected.push((keys.iter().fold(path_hash, extend_path_hash), &bucket.children[..]));
             }
         }
-        // With a `min_doc_count` of 0, a key that is not counted would become a candidate without rows.
-        if let (AggregationKind::Terms(terms), 2..) = (&mut aggregation.kind, level_count)
-            && terms.min_doc_count > 0
-            && terms.extra_sources.is_empty()
+        if let AggregationKind::Terms(terms) = &mut aggregation.kind
+            && terms.can_select_keys()
         {
             terms.selected_hashes = Some(list_hashes(&selected));
         }

@@ -91,8 +91,8 @@ fn breadth_first_passes_give_the_same_result_in_less_memory() {
     assert_eq!(request.count_terms_levels(), 4);
     let mut restricted = request.clone();
     for level in 0..3 {
-        let result = search_segments(&restricted.create_selection_request(level), &segments);
-        restricted.apply_selection(level, &result);
+        let result = search_segments(&restricted.create_selection_request(level, None), &segments);
+        restricted.apply_selection(level, &[result]);
     }
     let error = run_search(&request, &Mapping::default(), &segments, &mut Access::Plain).unwrap_err();
     assert_eq!(error.kind, ErrorKind::LimitExceeded);

@@ -10,6 +10,7 @@ mod generate_data;
 mod generate_request;
 mod grouping;
 mod harness;
+mod large_terms;
 mod oracle_aggregation;
 mod oracle_pipeline;
 mod oracle_query;

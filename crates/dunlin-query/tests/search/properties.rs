@@ -195,7 +195,7 @@ impl Fixture {
                 );
             }
         }
-        if let level_count @ 2.. = request.count_terms_levels() {
+        if let level_count @ 1.. = request.count_terms_levels() {
             let search = |request: &_| {
                 run_search(
                     request,
@@ -205,11 +205,20 @@ impl Fixture {
                 )
                 .unwrap()
             };
-            let mut restricted = request.clone();
-            for level in 0..level_count - 1 {
-                restricted.apply_selection(level, &search(&restricted.create_selection_request(level)));
+            for partition_count in [1, 3] {
+                let mut restricted = request.clone();
+                for level in 0..level_count {
+                    let select_keys = |index| {
+                        let partition = (partition_count > 1).then_some((index, partition_count));
+                        search(&restricted.create_selection_request(level, partition))
+                    };
+                    let selections: Vec<_> = (0..partition_count).map(select_keys).collect();
+                    restricted.apply_selection(level, &selections);
+                    if level + 2 >= level_count {
+                        results.push(search(&restricted));
+                    }
+                }
             }
-            results.push(search(&restricted));
         }
         let all_hits = std::mem::take(&mut expected.hits);
         expected.hits =
