@@ -232,3 +232,29 @@ async fn small_file_outlasts_large_ones_for_a_bounded_time() {
         assert_eq!(cache.is_on_disk(create_segment_id(0), SMALL_CHUNK), is_expected);
     }
 }
+
+#[tokio::test]
+async fn reserved_memory_is_taken_from_the_memory_tier_and_returned() {
+    let (_, cache) = create_cache(8 * MIB, 0, MemoryDisk::new());
+    for reserved_bytes in [0, 6 * MIB, 0] {
+        cache.set_reserved_memory(reserved_bytes);
+        let capacity = 8 * MIB - reserved_bytes;
+        assert!(cache.get_statistics().memory_bytes <= capacity);
+        for segment in (0..100).map(create_segment_id) {
+            cache.insert_in_memory(segment, 0, generate_bytes(segment, SMALL_CHUNK));
+        }
+        assert!((capacity - MIB..=capacity).contains(&cache.get_statistics().memory_bytes));
+    }
+}
+
+#[tokio::test]
+async fn inserts_that_wait_out_a_backlog_are_not_dropped() {
+    let (environment, cache) = create_cache(MIB, 256 * MIB, MemoryDisk::new());
+    let bytes = Bytes::from(vec![1; MIB as usize]);
+    for segment in (0..100).map(create_segment_id) {
+        while cache.is_disk_backlogged() {
+            environment.sleep(Duration::from_millis(1)).await;
+        }
+        assert!(cache.insert_on_disk(segment, 0, bytes.clone()), "segment {segment} was dropped");
+    }
+}
