@@ -219,7 +219,7 @@ impl IndexReader<'_> {
     }
 
     fn find_postings(&self, column: &CodedColumn) -> Result<Option<Arc<CodePostings>>> {
-        self.find_index(IndexKey::Postings(column.slot), |_| Ok(Some(CodePostings::build(column)?)))
+        self.find_index(IndexKey::Postings(column.slot), |_| Ok(CodePostings::build(column)?))
     }
 
     fn find_projection(

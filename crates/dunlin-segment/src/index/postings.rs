@@ -19,10 +19,14 @@ pub(super) struct CodePostings {
 }
 
 impl CodePostings {
-    pub fn build(column: &CodedColumn) -> Result<Self> {
+    /// `None` if `starts` would have over two elements per row.
+    pub fn build(column: &CodedColumn) -> Result<Option<Self>> {
         let code_count = column.get_code_count();
         let (row_count, codes) = (column.count_rows(&(0..code_count)), column.codes.get_array());
         let block_count = row_count.div_ceil(BLOCK_ROWS);
+        if code_count * block_count > 2 * row_count {
+            return Ok(None);
+        }
         let mut positions: Vec<u32> = (0..code_count).map(|code| column.count_rows(&(0..code))).collect();
         let mut starts = vec![row_count; (code_count * block_count) as usize + 1];
         let mut block_rows = vec![0; row_count as usize];
@@ -38,7 +42,7 @@ impl CodePostings {
                 block_row = block_row.wrapping_add(1);
             });
         }
-        Ok(Self { row_count, block_count, starts, block_rows })
+        Ok(Some(Self { row_count, block_count, starts, block_rows }))
     }
 
     /// The position of the first row of `code` at or after `row`.
