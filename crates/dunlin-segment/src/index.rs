@@ -11,7 +11,7 @@ mod row_filter;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use dunlin_core::Result;
+use dunlin_core::{ErrorKind, Result};
 
 pub use self::coded_column::CodedColumn;
 pub use self::hashed_postings::ExactValue;
@@ -190,7 +190,13 @@ impl IndexReader<'_> {
                 }
                 Ok(None) => slot = Slot::Unavailable,
                 Err(ReadError::NeedChunks(_)) => {}
-                Err(ReadError::Failed(error)) => result = Err(error),
+                Err(ReadError::Failed(error)) => {
+                    // A preempted search starts again on the CPU pool, where the build can finish.
+                    if error.kind == ErrorKind::Preempted {
+                        slot = Slot::Counting { scanned_row_count: self.compute_build_threshold(key) };
+                    }
+                    result = Err(error);
+                }
             }
             budget.release_bytes(reserved_bytes);
         }
