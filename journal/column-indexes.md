@@ -32,7 +32,7 @@ A searcher builds indexes that span a segment (`dunlin-segment/src/index`). They
 | CPU | Before | After |
 |---|--:|--:|
 | Sparse mix, 16 M rows, ms per search; one run after the other | 4.57 | 1.92 |
-| The same, both clusters at once | 4.99 | 2.44 |
+| The same, both clusters at once | 4.99, 5.04 | 2.44, 2.49 |
 | The same over 120 s, partly under `perf` | | 2.51 |
 | Default mix, 8 M rows, ms per search; both clusters at once | 6.84 | 3.38 |
 | Drill-down steps of that run, ns per row: add a value | 1.85 | 2.61 |
