@@ -1,0 +1,62 @@
+# Warming the last hour
+
+## Problem
+
+With a full hour, `surge --profile local` had a p99 of 2 to 7 s, and its slow searches waited for bytes (`diverse-workload.md`). These are the counters of ec56f24a with 100 M lines, 30 s into the timeline and 15 s after 19 searchers had joined.
+
+| Cause | Evidence |
+|---|---|
+| Bytes were loaded only while a search waited for them. | The tier held 4.7 GB of its 30 GB. The hour has 7.8 GB. |
+| A join moved almost nothing. | The 19 new searchers held 0.9 GB and had used 5 CPU-seconds. One replica could leave a searcher per second, at 18 MB/s. |
+| Owners lack part of the hour. | 15,000 disk misses and 10,000 store reads. Their caches are sized for 80 bytes per line; the data has 82, and merges need room too. |
+| A full write queue dropped segments on the owner. | 215 to 247 dropped inserts in a preload of 21 M lines. |
+| A round sent all its requests at once, up to 48 MB, and each response was compressed. | From the code; not measured apart. |
+
+A source needs its whole row group, so 100 scattered hits read about 270 MB. No owner can do that often, so the hour must be in the tier's memory once. At `local` that is 19 GB of 31 GB,
+which 22 searchers at 120 MB/s load in 7 s.
+
+## Design
+
+| Change | Cost |
+|---|---|
+| The unit that serves a segment's fetches is its home. From a root's second search for hits, the home loads the segment whole, by demand per byte, in up to 60% of its cache. Large segments come from the store, which spares the owner. | Every lasting segment of a searched index is read once, and again when its home changes. New searchers peak at 1.7 GB instead of 1.0. |
+| Other searchers ask the home's memory first. | One more round trip while the home is cold. |
+| A round has 4 MB in flight. Responses of 1 MB or more are not compressed. | About 1.4 times the bytes for those, also between zones. |
+| A home's bytes count as working set. A searcher over the memory limit gives up 150 MB per core in each plan, and moves run at 60 MB/s. | More moves during scale-out. |
+| Spills and streamed merges wait while the disk's queue is half full. | A slow cache disk slows a merge to 30 MB/s. |
+
+Not built: mapping the owner's files, so that a fetch touches only its pages, since those could not be verified. Not tried: smaller shard units, and warming the columns of shard units' replicas.
+
+## Results
+
+`dunlin-bench surge --profile local --time-scale 0.25 --line-rate 26400 --preload-lines 99844800 --preload-seconds 60`: 40% of the profile's data at its full search rate. It ran on 18 cores of a shared
+machine, with disk caches in memory. The runs alternated. The full size was not measured here.
+
+| Two runs each; latencies in ms | ec56f24a | d0261485 |
+|---|--:|--:|
+| **Searches up to 1 h: p99** | **432, 305** | **61, 87** |
+| p50 | 2.9, 2.4 | 2.3, 3.8 |
+| Worst 10 s window | 5,091, 649 | 279, 333 |
+| Failed searches; none was wrong | 32, 14 | 0, 1 |
+| Newest lines: p99 | 255, 233 | 29, 40 |
+| Id look-ups | 593, 516 | 40, 82 |
+| Drill-down steps | 1,227, 655 | 399, 501 |
+| Wide traces | 1,329, 1,482 | 769, 1,227 |
+| Errors by service | 1,369, 1,156 | 1,621, 746 |
+| Plateau bytes per line from owners | 1,172, 1,281 | 447, 439 |
+| From peers | 2,498, 2,232 | 2,402, 3,952 |
+| From the store | 738, 521 | 665, 811 |
+| Idle searcher, MB resident (target 30) | 26.7, 25.6 | 31.0, 30.4 |
+
+The last row's rise was not traced. A new searcher may already be loading when it is sampled.
+
+With 21 M lines on 5 cores, one run each, the p99 was 63 ms before, 47 ms with the first three changes and 71 ms with all. That size never showed the problem, and its tail was mostly CPU contention, so the gain of each
+change by itself is unknown. Its counts are usable: the plateau's bytes from owners fell from 1,471 to 1,021 and 547 per line, and the last change left no dropped insert.
+
+## What remains
+
+- The plateau's slow searches now mostly use CPU: single searches of 0.3 to 2.2 s on one core, and those that queue behind them.
+- The first 15 s from empty caches are no better: a p99 of 0.5 to 2 s. Wide searches miss their targets.
+- A home timeout of 100 ms made a search that met a paused searcher take 340 ms, and one of 50 ms delayed the next search too. It now grows from 15 ms with the batch.
+- A new searcher's start is unchanged, at 0.7 to 1.2 s for the slowest of 19. By the code, it waits for three store requests in sequence: the leader record, the leader's renewal, and the record again. They prove that
+  both use one bucket, so they stay.
