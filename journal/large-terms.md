@@ -36,3 +36,27 @@ The oracle accepted every answer. The changes were measured together, but counts
 
 The targets, 2 ns on average and 8 for each kind, are missed at this size. In a profile of the whole run, ingest included, the largest functions that these steps use
 rebuild messages from templates (`TextEntries::append_to`) and sort. Counting messages by template and variable ids was not tried.
+
+A second pair of runs gave 15.5 and 5.81, 17.3 and 6.87, 107 and 8.92, 136 and 9.85, and for all steps 38.0 and 5.76. There was no third.
+
+The top 4 of 4 M distinct strings of 60 bytes were exact, and took 12 s on `dunlin dev` with three shared cores (one run).
+
+## Beside the peers
+
+`compare --drill-down --line-count 1000000 --steps-per-round 16 --rounds 1 --seconds 0.5` at 90997089, with 2 server cores. All answers agreed. The ratios flatter Dunlin: OpenSearch had a 1 GB heap and
+warmed up for 6 CPU-seconds per kind instead of 90, and at a tenth of the default size the peers' fixed costs weigh more.
+
+| Times the best peer (target 2) | No mapping | Mapping |
+|---|--:|--:|
+| Add a value | 10.3 | 7.15 |
+| Exclude a value | 12.1 | 6.18 |
+| Zoom | 12.5 | 10.2 |
+| A word in any field | 2.76 | 1.71 |
+| A rare word | 1.60 | 2.61 |
+| A trace id | 5.98 | 5.75 |
+| A numeric id | 0.64 | 0.76 |
+| Counts by a field | 3.79 | 4.02 |
+| Counts by message | 1.28 | 1.47 |
+| Distinct counts | 2.40 | 2.29 |
+| Percentiles | 3.08 | 2.82 |
+| Geometric mean (target 4) | 3.50 | 3.18 |
