@@ -18,7 +18,7 @@ cd "$crate/../.."
 RUSTC_WORKSPACE_WRAPPER=$crate/run_fuzzer.sh cargo build --package dunlin-fuzz --features libfuzzer
 mkdir -p target/fuzz
 # Every short string literal of the parsers becomes a dictionary entry.
-grep -rhoE '"[a-zA-Z_0-9.|~*+-]{2,32}"' crates/dunlin-{dsl,date,pipeline}/src crates/dunlin-api/src/write | sort -u >target/fuzz/dictionary
+grep -rhoE '"[a-zA-Z_0-9.|~*+-]{2,32}"' crates/dunlin-{dsl,date,esql,pipeline}/src crates/dunlin-api/src/write | sort -u >target/fuzz/dictionary
 
 exit_status=0
 [ $# = 0 ] && set -- "$crate"/seeds/*.txt

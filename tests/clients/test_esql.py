@@ -5,7 +5,7 @@ from typing import Any
 import pytest
 from conftest import DevCluster
 from elasticsearch import BadRequestError, Elasticsearch, helpers
-from elasticsearch.esql import ESQL, E, functions
+from elasticsearch.esql import ESQL, E, functions  # type: ignore[attr-defined]
 
 DOCUMENTS: list[dict[str, Any]] = [
     {"message": "GET /a took 10ms", "status": 200, "tags": ["x", "y"], "client": {"ip": "10.0.0.1"}},
@@ -123,7 +123,8 @@ def test_text_formats(client: Elasticsearch) -> None:
 
 
 def test_plan_follows_new_fields_and_types(client: Elasticsearch) -> None:
-    for document, expected_sum, column_count in [({"a": 1}, 1, 2), ({"a": 0.5, "b": 1}, 1.5, 3)]:
+    steps: list[tuple[dict[str, float], float, int]] = [({"a": 1}, 1, 2), ({"a": 0.5, "b": 1}, 1.5, 3)]
+    for document, expected_sum, column_count in steps:
         client.index(index="piped-changing", document=document, refresh="wait_for")
         assert client.esql.query(query="FROM piped-changing | STATS SUM(a + 0)")["values"] == [[expected_sum]]
         assert len(client.esql.query(query="FROM piped-changing | LIMIT 1")["columns"]) == column_count

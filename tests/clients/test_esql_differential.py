@@ -7,7 +7,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
-import chdb  # type: ignore[import-untyped]
+import chdb
 import pytest
 from conftest import DevCluster
 from elasticsearch import Elasticsearch, helpers
@@ -199,7 +199,7 @@ def test_queries_agree_with_clickhouse(cluster: DevCluster, tmp_path: Path) -> N
         assert client.count(index=index)["_shards"]["total"] > 1
     path = tmp_path / "lines.ndjson"
     path.write_text("\n".join(map(json.dumps, documents)))
-    connection = chdb.connect(":memory:")
+    connection = chdb.connect(":memory:")  # type: ignore[no-untyped-call]
     connection.query(
         f"CREATE TABLE lines ENGINE = Memory AS SELECT * FROM file('{path}', JSONEachRow, '{STRUCTURE}')"
     )
