@@ -4,8 +4,6 @@ Trigger: a raw tab in a string, sent to `/_rsyslog` for an index whose default p
 The bulk is acknowledged, and only `error.message` is stored. The control has no pipeline.
 """
 
-# Expected failure: always
-
 from collections.abc import Iterator
 from typing import Any
 

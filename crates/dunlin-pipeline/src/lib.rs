@@ -8,6 +8,7 @@ mod document;
 mod path;
 mod pipeline;
 mod processors;
+mod removal;
 mod runner;
 mod template;
 mod value;

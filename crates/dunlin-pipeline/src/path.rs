@@ -73,6 +73,10 @@ impl FieldName {
         Self(Template::from_literal(name))
     }
 
+    pub fn get_literal(&self) -> Option<&str> {
+        self.0.get_literal()
+    }
+
     pub fn resolve_path<'a>(&'a self, document: &mut Document<'a>) -> Result<Path<'a>> {
         Ok(Path { label: self.0.get_source(), ..Path::parse(self.0.render_text(document)?) })
     }

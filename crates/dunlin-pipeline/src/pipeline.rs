@@ -9,6 +9,7 @@ use dunlin_json::{Json, Node, ObjectReader};
 
 use crate::condition::Condition;
 use crate::processors::{Compiler, SourceField, Transform, compile_transform};
+use crate::removal::Removals;
 use crate::template::Template;
 
 const MAX_PIPELINE_BYTES: usize = 512 << 10;
@@ -16,6 +17,7 @@ const MAX_PIPELINE_BYTES: usize = 512 << 10;
 pub struct Pipeline {
     pub(crate) processors: Vec<Processor>,
     pub(crate) on_failure: Vec<Processor>,
+    pub(crate) removals: Removals,
 }
 
 pub(crate) struct Processor {
@@ -44,12 +46,14 @@ impl Pipeline {
                 "the pipeline exceeds the limit of {MAX_PIPELINE_BYTES} bytes"
             ));
         }
-        let compiler = &mut Compiler { pipeline_name: name.into(), pattern_bytes: 0 };
+        let compiler =
+            &mut Compiler { pipeline_name: name.into(), pattern_bytes: 0, removals: Removals::default() };
         Node::from_root(&Json::parse(json)?).read_object_with(|options| {
             options.ignore_keys(&["description", "version", "_meta", "deprecated"]);
             let processors =
                 options.require_node("processors")?.read_list(|node| read_processor(node, compiler))?;
-            Ok(Self { processors, on_failure: take_on_failure(options, compiler)? })
+            let on_failure = take_on_failure(options, compiler)?;
+            Ok(Self { processors, on_failure, removals: std::mem::take(&mut compiler.removals) })
         })
     }
 }
@@ -79,6 +83,11 @@ fn read_processor(node: Node, compiler: &mut Compiler) -> Result<Processor> {
             },
             _ => Operation::Transform(compile_transform(type_name, options, compiler)?),
         };
+        match &operation {
+            Operation::Transform(transform) => transform.record_removals(&mut compiler.removals),
+            Operation::Pipeline { name, .. } => compiler.removals.record_call(name.get_literal()),
+            Operation::Drop | Operation::ForEach { .. } => compiler.removals.affects_any_line = true,
+        }
         Ok(Processor {
             pipeline_name: compiler.pipeline_name.clone(),
             type_name: type_name.to_owned(),

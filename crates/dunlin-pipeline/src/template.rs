@@ -48,6 +48,11 @@ impl Template {
         &self.source
     }
 
+    /// `None` if the template has variables.
+    pub fn get_literal(&self) -> Option<&str> {
+        self.variables.is_empty().then_some(&self.source)
+    }
+
     #[inline]
     pub fn render_text<'a>(&'a self, document: &mut Document<'a>) -> Result<&'a str> {
         if self.variables.is_empty() { Ok(&self.source) } else { self.render_variables(document) }

@@ -1,7 +1,7 @@
 //! Stores the invalid lines of shippers that never read an item's error, and would lose them unnoticed.
 //!
 //! Invariant: a repaired line is only added. It replaces no document of an index that its sender did not name. The text of a
-//! line that a pipeline could not process is never stored, since it may hold what the pipeline removes.
+//! line that a pipeline could not process is stored only if its pipelines could have removed none of it.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -31,6 +31,21 @@ pub(super) fn repair_body(request: &Request, body: Bytes) -> Bytes {
         Some(Cow::Owned(text)) => text.into(),
         _ => body,
     }
+}
+
+/// Returns `source` with the control characters in its strings escaped, or `None` if they have none.
+pub(super) fn escape_control_characters(source: &[u8]) -> Option<Bytes> {
+    source.iter().any(|&byte| byte < b' ').then_some(())?;
+    let (mut output, mut is_in_string, mut is_escaped) = (Vec::with_capacity(source.len()), false, false);
+    for &byte in source {
+        match byte {
+            ..b' ' if is_in_string => output.extend(format!("\\u{byte:04x}").bytes()),
+            _ => output.push(byte),
+        }
+        is_in_string ^= byte == b'"' && !is_escaped;
+        is_escaped = byte == b'\\' && !is_escaped;
+    }
+    (output.len() > source.len()).then(|| output.into())
 }
 
 /// Removes an invalid id, and repairs a name that no index or alias can have. Returns whether the name was changed.
@@ -103,7 +118,8 @@ pub(super) async fn store_invalid_lines(
             let source = is_failure(error).then(|| json!({"error": {"message": error.message}}))?;
             return Some(WriteItem { id: None, source: source.to_string().into(), ..item.clone() });
         }
-        let is_invalid = matches!(error.kind, ErrorKind::InvalidDocument | ErrorKind::LimitExceeded);
+        let is_invalid = pipelined.get_step(item_index) == PipelineStep::Failed
+            || matches!(error.kind, ErrorKind::InvalidDocument | ErrorKind::LimitExceeded);
         (is_invalid && !item.source.is_empty()).then(|| {
             let document =
                 json!({"message": String::from_utf8_lossy(&item.source), "error": {"message": error.message}});
@@ -165,7 +181,7 @@ async fn write_repaired_items(
         return Ok(());
     }
     let steps = item_indexes.iter().map(|&item_index| match pipelined.get_step(item_index) {
-        PipelineStep::Stopped => PipelineStep::Finished,
+        PipelineStep::Stopped | PipelineStep::Failed => PipelineStep::Finished,
         step => step,
     });
     let mut repaired = PipelinedWrite::new(

@@ -8,6 +8,8 @@ use dunlin_pipeline::{DocumentKind, Metadata, PipelineRunner, PipelineSet, RunOu
 use dunlin_router::{ItemAction, WriteItem};
 use dunlin_schema::IndexPipelines;
 
+use super::invalid_lines::{escape_control_characters, is_repairable};
+
 /// The next pipeline of an item.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) enum PipelineStep {
@@ -19,7 +21,9 @@ pub(crate) enum PipelineStep {
     /// The `final_pipeline` of its index.
     Final,
     Finished,
-    /// A pipeline failed or dropped the item, so its source must never be stored.
+    /// A pipeline failed, and none of the item's remaining pipelines could have removed any of its text.
+    Failed,
+    /// A pipeline failed or dropped the item, and its source must never be stored.
     Stopped,
 }
 
@@ -38,6 +42,8 @@ pub(super) struct StagedItem {
     pub item: WriteItem,
     pub step: PipelineStep,
     pub error: Option<Error>,
+    /// Becomes `error` once the item's remaining pipelines have been checked for removals.
+    failure: Option<Error>,
     /// A pipeline has set `_index` to this name, which is not authorized yet.
     pub new_target: Option<String>,
     /// A pipeline has changed `_id`, which is not authorized yet.
@@ -48,14 +54,14 @@ pub(super) struct StepRunner<'a> {
     pub pipelines: &'a PipelineSet,
     pub runner: PipelineRunner<'a>,
     pub output: Vec<u8>,
-    /// A missing pipeline fails the request, and not its item.
-    pub requires_pipelines: bool,
+    /// The sender reads no item errors. A missing pipeline then fails the request, and not its item.
+    pub repairs_invalid_lines: bool,
 }
 
 impl StagedItem {
     pub fn new(item: WriteItem, step: PipelineStep) -> Self {
         let step = if matches!(item.action, ItemAction::Delete) { PipelineStep::Finished } else { step };
-        Self { item, step, error: None, new_target: None, has_new_id: false }
+        Self { item, step, error: None, failure: None, new_target: None, has_new_id: false }
     }
 
     pub fn is_pending(&self) -> bool {
@@ -81,18 +87,52 @@ impl StepRunner<'_> {
             };
             staged.step = next_step;
             let Some(name) = name else { continue };
-            match self.run_step(name, staged, target_name) {
+            let result = match staged.failure {
+                None => self.run_step(name, staged, target_name),
+                Some(_) => Ok(()),
+            };
+            match result
+                .or_else(|error| self.defer_failure(staged, error))
+                .and_then(|()| self.check_removals(name, staged))
+            {
                 Ok(()) => {}
                 Err(error) if error.kind.is_transient() || error.kind == ErrorKind::Cancelled => {
                     return Err(error);
                 }
-                Err(error) if self.requires_pipelines && !self.pipelines.has_pipeline(name) => {
+                Err(error) if self.repairs_invalid_lines && !self.pipelines.has_pipeline(name) => {
                     return Err(Error { kind: ErrorKind::Unavailable, ..error });
                 }
                 Err(error) => (staged.step, staged.error) = (PipelineStep::Stopped, Some(error)),
             }
         }
+        if staged.step == PipelineStep::Finished && staged.failure.is_some() {
+            (staged.step, staged.error) = (PipelineStep::Failed, staged.failure.take());
+        }
         Ok(())
+    }
+
+    fn defer_failure(&self, staged: &mut StagedItem, error: Error) -> Result<()> {
+        let is_invalid = matches!(
+            error.kind,
+            ErrorKind::InvalidArgument | ErrorKind::InvalidDocument | ErrorKind::LimitExceeded
+        );
+        if !(is_invalid && self.repairs_invalid_lines && is_repairable(&staged.item)) {
+            return Err(error);
+        }
+        staged.failure = Some(error);
+        Ok(())
+    }
+
+    /// Returns the item's deferred failure if pipeline `name` could have removed any of its text.
+    fn check_removals(&self, name: &str, staged: &StagedItem) -> Result<()> {
+        match &staged.failure {
+            Some(error)
+                if self.pipelines.can_remove_text(name, &String::from_utf8_lossy(&staged.item.source))? =>
+            {
+                Err(error.clone())
+            }
+            _ => Ok(()),
+        }
     }
 
     fn run_step(&mut self, name: &str, staged: &mut StagedItem, target_name: &str) -> Result<()> {
@@ -136,6 +176,11 @@ impl StepRunner<'_> {
         kind: DocumentKind,
         metadata: &mut Metadata,
     ) -> Result<()> {
+        if self.repairs_invalid_lines
+            && let Some(escaped) = escape_control_characters(source)
+        {
+            *source = escaped;
+        }
         self.output.clear();
         let outcome = self.runner.run_pipeline(
             self.pipelines.get_pipeline(name)?,

@@ -215,15 +215,14 @@ impl Round {
         first_item: usize,
     ) -> Result<(Self, usize, usize)> {
         let (environment, key_id) = (request.api.environment.clone(), request.principal.key_id.clone());
-        // A sender that reads no item errors would lose every line until the pipeline is stored.
-        let requires_pipelines = request.write_policy.repairs_invalid_lines;
+        let repairs_invalid_lines = request.write_policy.repairs_invalid_lines;
         let job = move || {
             let (runner, start_time) = (
                 PipelineRunner::new(&pipelines, environment.get_wall_time()),
                 environment.get_monotonic_time(),
             );
             let (mut step_runner, mut item_count) =
-                (StepRunner { pipelines: &pipelines, runner, output: Vec::new(), requires_pipelines }, 0);
+                (StepRunner { pipelines: &pipelines, runner, output: Vec::new(), repairs_invalid_lines }, 0);
             while step_runner.runner.get_step_count() < STEPS_PER_JOB
                 && let Some(staged) = self.items.get_mut(first_item + item_count)
             {

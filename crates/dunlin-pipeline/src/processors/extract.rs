@@ -10,6 +10,7 @@ use super::convert::convert_text;
 use super::{Compiler, SourceField, Transform};
 use crate::document::{Document, create_field_error};
 use crate::path::Path;
+use crate::removal::Removals;
 use crate::value::Value;
 
 const MATCH_INDEX_FIELD: &str = "_ingest._grok_match_index";
@@ -44,6 +45,10 @@ impl Transform for GrokProcessor {
             )));
         }
         Ok(Self { source: SourceField::take_from(options)?, grok })
+    }
+
+    fn record_removals(&self, removals: &mut Removals) {
+        self.grok.list_fields().iter().for_each(|field| removals.record_overwrite(Some(&field.name)));
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
@@ -86,6 +91,10 @@ impl Transform for DissectProcessor {
             node.locate_error(Dissect::compile(node.read_text()?, separator.unwrap_or_default()))?;
         compiler.record_pattern(dissect.estimate_memory_bytes())?;
         Ok(Self { source: SourceField::take_from(options)?, dissect })
+    }
+
+    fn record_removals(&self, removals: &mut Removals) {
+        self.dissect.list_field_names().for_each(|name| removals.record_overwrite(name));
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {

@@ -6,6 +6,7 @@ use dunlin_json::{Node, ObjectReader};
 use super::{Compiler, SourceField, Transform, take_enabled_flag, take_name};
 use crate::document::{Document, create_field_error};
 use crate::path::{FieldName, Path, Root};
+use crate::removal::Removals;
 use crate::template::ValueTemplate;
 use crate::value::Value;
 
@@ -55,6 +56,12 @@ impl Transform for Set {
             overrides: take_enabled_flag(options, "override")?,
             ignores_empty_value: options.take_flag("ignore_empty_value")?,
         })
+    }
+
+    fn record_removals(&self, removals: &mut Removals) {
+        if self.overrides {
+            removals.record_overwrite(self.field.get_literal());
+        }
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
@@ -126,6 +133,10 @@ impl Transform for Remove {
         })
     }
 
+    fn record_removals(&self, removals: &mut Removals) {
+        removals.affects_any_line = true;
+    }
+
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
         self.fields.iter().try_for_each(|field| {
             let path = field.resolve_path(document)?;
@@ -154,6 +165,12 @@ impl Transform for Rename {
             target: take_name(options, "target_field")?,
             overrides,
         })
+    }
+
+    fn record_removals(&self, removals: &mut Removals) {
+        // A later processor can overwrite the value under its new name.
+        removals.record_overwrite(self.source.name.get_literal());
+        removals.record_overwrite(self.target.get_literal());
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {

@@ -15,6 +15,7 @@ use dunlin_pattern::Regex;
 
 use crate::document::{Document, create_field_error};
 use crate::path::{FieldName, Path};
+use crate::removal::Removals;
 use crate::value::Value;
 
 const MAX_COMPILED_BYTES: usize = 32 << 20;
@@ -25,6 +26,9 @@ pub(crate) trait Transform: Send + Sync {
         Self: Sized;
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()>;
+
+    /// The default is for a processor that only adds text, or changes its form.
+    fn record_removals(&self, _: &mut Removals) {}
 }
 
 pub(crate) fn compile_transform(
@@ -72,6 +76,7 @@ pub(crate) fn compile_transform(
 pub(crate) struct Compiler {
     pub pipeline_name: std::sync::Arc<str>,
     pub pattern_bytes: usize,
+    pub removals: Removals,
 }
 
 impl Compiler {

@@ -10,6 +10,7 @@ use super::text::{remove_trailing_empty_parts, split_text};
 use super::{Compiler, FieldPair, SourceField, Transform};
 use crate::document::{Document, create_field_error};
 use crate::path::{FieldName, Path, Root};
+use crate::removal::Removals;
 use crate::template::ValueTemplate;
 use crate::value::Value;
 
@@ -218,6 +219,10 @@ impl Transform for Csv {
             trims: options.take_flag("trim")?,
             empty_value: options.take_value("empty_value", ValueTemplate::read)?,
         })
+    }
+
+    fn record_removals(&self, removals: &mut Removals) {
+        self.targets.iter().for_each(|target| removals.record_overwrite(target.get_literal()));
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {

@@ -6,6 +6,7 @@ use dunlin_pattern::Regex;
 
 use super::{Compiler, FieldPair, Transform, require_text};
 use crate::document::{Document, check_length};
+use crate::removal::Removals;
 use crate::value::Value;
 
 macro_rules! define_text_processor {
@@ -70,6 +71,10 @@ impl Transform for Split {
         })
     }
 
+    fn record_removals(&self, removals: &mut Removals) {
+        removals.record_overwrite(self.fields.target.get_literal());
+    }
+
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
         let Some((_, text)) = self.fields.source.read_text(document)? else { return Ok(()) };
         let mut parts = split_text(text, &self.separator, usize::MAX, document)?;
@@ -124,6 +129,10 @@ impl Transform for Substitute {
             node.create_invalid_error(r"[$] must precede a group of the pattern, and [\] a character")
         })?;
         Ok(Self { fields: FieldPair::take_from(options)?, pattern, replacement })
+    }
+
+    fn record_removals(&self, removals: &mut Removals) {
+        removals.affects_any_line = true;
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {

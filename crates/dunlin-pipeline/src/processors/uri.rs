@@ -8,6 +8,7 @@ use percent_encoding::percent_decode_str;
 use super::convert::convert_text;
 use super::{Compiler, FieldPair, Transform, take_enabled_flag};
 use crate::document::{Document, create_field_error};
+use crate::removal::Removals;
 use crate::value::Value;
 
 /// The `url` crate refuses relative references, which access logs have, and normalizes paths, which hides attacks.
@@ -45,6 +46,11 @@ impl Transform for UriParts {
             keeps_original: take_enabled_flag(options, "keep_original")?,
             removes_source: options.take_flag("remove_if_successful")?,
         })
+    }
+
+    fn record_removals(&self, removals: &mut Removals) {
+        removals.affects_any_line |= self.removes_source;
+        removals.record_overwrite(self.fields.target.get_literal());
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {

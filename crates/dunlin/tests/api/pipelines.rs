@@ -35,6 +35,7 @@ async fn pipelines() {
         refuses_unsupported_pipelines,
         applies_settings_on_every_node_at_once,
         authorizes_what_pipelines_change,
+        keeps_failed_lines_that_no_pipeline_redacts,
         changes_only_the_fields_of_an_update,
         limits_cannot_be_ignored,
         charges_the_work_to_the_key,
@@ -284,6 +285,40 @@ async fn write_by_every_protocol(client: &Client, text: &str, id: &str) {
     let response =
         client.fetch_json("POST /_rsyslog/LOGS-APP/_bulk", create_bulk(&[&invalid_lines[2]])).await;
     assert_eq!(list_item_statuses(&response), json!([201]));
+}
+
+async fn keeps_failed_lines_that_no_pipeline_redacts(client: Client) {
+    let client = &client;
+    let grok = json!({"grok": {"field": "message", "patterns": ["^%{INT:status}$"]}});
+    let remove = json!({"remove": {"field": "password", "ignore_missing": true}});
+    let set_field = |field: &str| json!({"set": {"field": field, "value": "-"}});
+    let (unmatched, truncated) =
+        (r#"{"message":"a","password":"secret"}"#, r#"{"message":"a","password":"secret"#);
+    put_pipeline(client, "failed-called", json!([remove])).await;
+    let cases = [
+        (json!([grok]), json!([]), unmatched, true),
+        (json!([grok, set_field("team")]), json!([set_field("zone")]), truncated, true),
+        (json!([grok, remove]), json!([]), unmatched, false),
+        (json!([grok]), json!([remove]), unmatched, false),
+        (json!([set_field("password")]), json!([]), truncated, false),
+        (json!([set_field("password")]), json!([]), r#"{"p\u0061ssword":"secret"#, false),
+        (json!([{"pipeline": {"name": "failed-called"}}]), json!([]), truncated, false),
+        (json!([set_field("_index")]), json!([]), truncated, false),
+    ];
+    for (number, (default_processors, final_processors, line, is_kept)) in cases.into_iter().enumerate() {
+        let (index, final_name) = (format!("failed-{number}"), format!("failed-final-{number}"));
+        put_pipeline(client, &index, default_processors).await;
+        put_pipeline(client, &final_name, final_processors).await;
+        let settings = json!({"default_pipeline": index, "final_pipeline": final_name});
+        client.fetch_json(&format!("PUT /{index}"), json!({"settings": settings})).await;
+        client.fetch_json(&format!("POST /_rsyslog/{index}/_bulk"), create_bulk(&[line])).await;
+        let source = &list_sources(client, &index).await[0];
+        assert_eq!(source["message"].as_str(), is_kept.then_some(line), "{index}");
+        assert!(source["error"]["message"].is_string(), "{index}");
+    }
+    let line = "{\"message\":\t\"a\t\\\"b\",\"password\":\"secret\"}";
+    client.fetch_json("POST /_rsyslog/failed-tab/_bulk?pipeline=failed-called", create_bulk(&[line])).await;
+    assert_eq!(list_sources(client, "failed-tab").await, json!([{"message": "a\t\"b"}]));
 }
 
 /// Change N makes the index's pipeline redact token N too, in turn by the pipeline's definition and by the setting.
