@@ -4,13 +4,15 @@ import csv
 import json
 import re
 import shutil
+import subprocess
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import Any
+from urllib.parse import quote
 
 import pytest
-from conftest import start_cluster
+from conftest import DUNLIN_BINARY, start_cluster
 from playwright.sync_api import APIRequestContext, Page, Playwright, Route, expect, sync_playwright
 
 SECRET = "a cluster secret for the web page"
@@ -157,7 +159,7 @@ def test_shows_only_what_an_api_key_may_read(secured: SecuredCluster, page: Page
     with page.expect_download() as download:
         page.get_by_role("button", name="Export NDJSON").click()
     assert len(download.value.path().read_text().splitlines()) == LINE_COUNT
-    page.get_by_label("Index").focus()
+    page.get_by_label("Index", exact=True).focus()
     expect(page.locator("#index-names option")).to_have_text(["*", "shop-*", "shop-web"])
     page.get_by_role("link", name="Cluster").click()
     expect(page.get_by_role("alert")).to_contain_text("HTTP 403")
@@ -430,3 +432,120 @@ def test_reports_partial_results_and_refused_writes(secured: SecuredCluster, pag
     expect(page.get_by_role("alert")).to_be_hidden()
     nodes = secured.administrator.get(f"{secured.url}/_cat/nodes?format=json").json()
     assert sum(int(node["refused.writes"] or 0) for node in nodes) == 1
+
+
+def test_shows_columns_splits_the_histogram_and_pins_the_link(secured: SecuredCluster, page: Page) -> None:
+    lines = [
+        {"message": "paid", "pod": MARKUP if number < 3 else f"pod-{number % 8}"} for number in range(19)
+    ]
+    secured.write_lines("columns", lines)
+    sign_in(page, f"{secured.url}/_ui#index=columns")
+    expect_line_count(page, 19)
+    page.get_by_label("Show the column pod").click()
+    expect(page.locator(".column", has_text=MARKUP)).to_have_count(3)
+    page.get_by_label("Split the histogram by pod").click()
+    expect(page.locator("#legend span")).to_have_count(7)
+    expect(page.locator("#legend span").first).to_contain_text(MARKUP)
+    expect(page.locator(".bar", has=page.locator("rect.series-0"))).to_contain_text(f"{MARKUP}: 3")
+    expect(page.locator(".bar rect.other")).to_have_count(1)
+
+    page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    page.get_by_role("button", name="Copy link").click()
+    expect(page.get_by_label("To", exact=True)).not_to_have_value("now")
+    link = page.evaluate("navigator.clipboard.readText()")
+    assert link == page.url and "now" not in link
+    secured.write_lines("columns", lines)
+    page.reload()
+    expect_line_count(page, 19)
+    expect(page.locator(".column")).to_have_count(19)
+    page.get_by_label("Remove the column pod").click()
+    expect(page.locator(".column")).to_have_count(0)
+
+
+def test_runs_esql_on_the_selected_lines(secured: SecuredCluster, page: Page) -> None:
+    sign_in(page, f"{secured.url}/_ui#view=esql&index=shop-web&q=level:ERROR&{TIME_RANGE}")
+    expect(page.locator("#summary strong")).to_have_text("12 rows")
+    expect(page.locator("#analysis svg path")).to_have_count(1)
+    editor = page.get_by_label("ES|QL")
+    editor.fill("FROM shop-web | STATS lines = COUNT(*) BY")
+    editor.press("Control+Enter")
+    expect(page.locator("#banner")).to_contain_text("line 1")
+    editor.fill("FROM shop-web | STATS lines = COUNT(*) BY level | SORT lines DESC")
+    submit_query(page, "")
+    expect(page.locator("#analysis td")).to_have_text(["108", "INFO", "12", "ERROR"])
+    expect(page.locator("#analysis .term")).to_have_text(["INFO108", "ERROR12"])
+    expect(page.locator("#banner")).to_be_hidden()
+    editor.fill(f"ROW text = {json.dumps(MARKUP)}")
+    editor.press("Control+Enter")
+    page.reload()
+    expect(page.locator("#analysis td")).to_have_text([MARKUP])
+
+
+def test_lists_new_and_rising_patterns_first(secured: SecuredCluster, page: Page) -> None:
+    counts = {"served order": (30, 40), "retried call": (2, 9), "lost connection": (0, 3), "old job": (5, 0)}
+    secured.write_lines(
+        "patterns",
+        (
+            {
+                "@timestamp": (START_TIME + timedelta(minutes=minute)).isoformat(),
+                "message": f"{text} {number}",
+            }
+            for text, window_counts in counts.items()
+            for minute, count in zip([-5, 5], window_counts, strict=True)
+            for number in range(count)
+        ),
+    )
+    sign_in(page, f"{secured.url}/_ui#view=patterns&index=patterns&{TIME_RANGE}")
+    expected_rows = ["new30.*lost connection", "rising92.*retried call", "^4030.*served order"]
+    expect(page.locator("#analysis tbody tr")).to_have_text([re.compile(row) for row in expected_rows])
+    page.get_by_role("link", name="retried call").click()
+    expect_line_count(page, 9)
+
+
+def test_cancels_a_search(secured: SecuredCluster, page: Page) -> None:
+    sign_in(page, f"{secured.url}/_ui#index=shop-web&{TIME_RANGE}")
+    expect_line_count(page, LINE_COUNT)
+    page.route("**/_search*", lambda _: None)
+    submit_query(page, "line")
+    expect(page.locator("#summary")).to_have_text(re.compile(r"Searching… \d+ s"))
+    with page.expect_event("requestfailed"):
+        page.get_by_role("button", name="Cancel").click()
+    expect(page.locator("#summary")).to_have_text("The search was cancelled.")
+    expect(page.locator("#banner")).to_be_hidden()
+
+
+def test_live_tail_keeps_a_slow_click(secured: SecuredCluster, page: Page) -> None:
+    secured.write_lines("clicks", [{"message": "first", "level": "INFO"}])
+    sign_in(page, f"{secured.url}/_ui#index=clicks&live=true")
+    page.get_by_label("Only level.keyword: INFO").hover()
+    page.mouse.down()
+    for _ in range(2):
+        with page.expect_response("**/_search*"):
+            secured.write_lines("clicks", [{"message": "later", "level": "WARN"}])
+    page.mouse.up()
+    expect(page.locator(".chip")).to_contain_text("level = INFO")
+
+
+@pytest.mark.parametrize(
+    ("query", "hint"),
+    [
+        ("status >= 500", "write status:>=500"),
+        ("level=error", "write level:error"),
+        ("level!=info", "write NOT level:info"),
+        ("level:ERROR and line", "The operator is AND"),
+        ("level:ERROR | head 5", "has no pipes"),
+        ("lvl:ERROR", 'has no field "lvl"'),
+        ("_exists_:lvl", 'has no field "lvl"'),
+        ('level:NONE "a | b and c=d"', None),
+    ],
+)
+def test_page_and_terminal_explain_an_empty_result(
+    secured: SecuredCluster, page: Page, query: str, hint: str | None
+) -> None:
+    sign_in(page, f"{secured.url}/_ui#index=shop-web&{TIME_RANGE}&q={quote(query)}")
+    expect_line_count(page, 0)
+    command = [DUNLIN_BINARY, "search", "--url", secured.url, "--index", "shop-web", query]
+    environment = {"DUNLIN_CLUSTER_SECRET": SECRET}
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=True)
+    for text in [page.locator("#hints").inner_text(), result.stderr.removesuffix("0 of 0 matching lines\n")]:
+        assert hint in text if hint else text == ""

@@ -23,10 +23,11 @@ macro_rules! embed_assets {
 static ASSETS: &[(&str, &str, &str)] = embed_assets! {
     HTML => "index.html";
     "text/css; charset=utf-8" => "style.css";
+    "application/json" => "hint_rules.json";
     "image/svg+xml" => "icon.svg";
-    JAVASCRIPT => "api.js", "chart.js", "cluster.js", "dom.js", "explorer.js", "export.js", "fields.js",
-        "format.js", "hints.js", "histogram.js", "levels.js", "lines.js", "main.js", "results.js", "search.js",
-        "state.js", "surrounding.js";
+    JAVASCRIPT => "analysis.js", "api.js", "chart.js", "cluster.js", "dom.js", "esql.js", "explorer.js",
+        "export.js", "fields.js", "format.js", "hints.js", "histogram.js", "levels.js", "lines.js", "main.js",
+        "patterns.js", "progress.js", "results.js", "search.js", "state.js", "surrounding.js";
 };
 
 pub(crate) async fn serve_asset(request: &Request<'_>) -> Result<Reply> {

@@ -8,6 +8,13 @@ const REQUEST_TIMEOUT_MS = 60_000;
 /** A smaller offset can result from the latency and the 1 s resolution of the `Date` header. */
 const MIN_CLOCK_OFFSET_MS = 3000;
 
+/** @type {Record<number, string>} */
+const STATUS_EXPLANATIONS = {
+  403: "These credentials do not allow that: ",
+  429: "Dunlin is too busy, so try again in a moment: ",
+  503: "Part of the data cannot be reached now: ",
+};
+
 let clockOffsetMs = 0;
 
 /** Estimates the server's time from its latest response, in milliseconds since the epoch. */
@@ -80,11 +87,20 @@ export async function fetchJson(path, signal, body, method = body ? "POST" : "GE
   const authorization = sessionStorage.getItem(STORAGE_KEY);
   if (authorization) headers.set("Authorization", authorization);
   // The origin has no `user:password@`, which `fetch` refuses in the page's own URL.
-  const response = await fetch(location.origin + path, {
+  const request = fetch(location.origin + path, {
     method,
     headers,
     body: JSON.stringify(body),
     signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
+  });
+  const response = await request.catch((error) => {
+    signal.throwIfAborted();
+    const isTimeout = error.name === "TimeoutError";
+    throw new Error(
+      isTimeout
+        ? `Dunlin did not answer within ${REQUEST_TIMEOUT_MS / 1000} s.`
+        : "Dunlin cannot be reached. Check the connection, and try again.",
+    );
   });
   const offsetMs = Date.parse(response.headers.get("Date") ?? "") - Date.now();
   if (!Number.isNaN(offsetMs)) clockOffsetMs = Math.abs(offsetMs) < MIN_CLOCK_OFFSET_MS ? 0 : offsetMs;
@@ -98,7 +114,9 @@ export async function fetchJson(path, signal, body, method = body ? "POST" : "GE
   if (response.ok && isJson) return result;
   const reason = result?.error?.root_cause?.[0]?.reason ?? result?.error?.reason ?? text.slice(0, 500);
   if (response.status === 401) dispatchEvent(new CustomEvent("unauthorized", { detail: reason }));
-  throw new Error(`${reason} (HTTP ${response.status})`, { cause: response.status });
+  throw new Error(`${STATUS_EXPLANATIONS[response.status] ?? ""}${reason} (HTTP ${response.status})`, {
+    cause: response.status,
+  });
 }
 
 /**

@@ -1,4 +1,4 @@
-// The axes of every chart, and the line chart of the cluster view.
+// The axes of every chart, and the line chart.
 
 import { createElement, createSvgElement } from "./dom.js";
 import { formatCompact, formatTime } from "./format.js";
@@ -8,6 +8,8 @@ const TICK_SECONDS = [
   0.001, 0.01, 0.1, 1, 5, 15, 30, 60, 120, 300, 600, 1800, 3600, 10_800, 21_600, 86_400, 432_000,
 ];
 const MIN_TICK_SPACING = 90;
+/** The number of `series-N` colours in the style sheet. */
+export const SERIES_COUNT = 6;
 
 /**
  * @param {{width: number, height: number, startTime: number, endTime: number, maxValue: number}} extent

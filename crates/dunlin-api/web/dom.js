@@ -77,3 +77,13 @@ export function bindButton(id, action) {
 export function hideBanner() {
   getElement("banner").hidden = true;
 }
+
+/** For a retry that succeeded. A warning about the shown result stays. */
+export function hideErrorBanner() {
+  if (getElement("banner").className === "error") hideBanner();
+}
+
+/** A browser drops a click if its element moves or is replaced before the button is released. */
+export function isPointerDown() {
+  return getElement("logs-view").matches(":active");
+}

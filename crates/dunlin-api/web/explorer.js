@@ -1,16 +1,18 @@
 // The log explorer's search form.
 
-import { fetchJson, getServerTime } from "./api.js";
+import { fetchJson, getServerTime, showError } from "./api.js";
 import { bindButton, createElement, createSmallButton, getElement, getInput } from "./dom.js";
+import { showEsql } from "./esql.js";
 import { exportLines } from "./export.js";
 import { formatCount, formatTime } from "./format.js";
+import { showPatterns } from "./patterns.js";
 import { showResults } from "./results.js";
 import { parseTime } from "./search.js";
 import { createFragment, readState, updateState } from "./state.js";
 
 /** @import { State } from "./state.js" */
 
-/** @type {ReturnType<typeof showResults>} */
+/** @type {ReturnType<typeof showResults> | undefined} */
 let results;
 
 /** @param {AbortSignal} signal */
@@ -25,7 +27,16 @@ async function loadIndexNames(signal) {
 
 function readForm() {
   const [index, query, from, to] = ["index", "query", "from", "to"].map((id) => getInput(id).value.trim());
-  return { index: index || readState().index, query, from, to };
+  const { value, defaultValue } = getInput("esql");
+  const esql = readState().view !== "esql" ? readState().esql : value === defaultValue ? "" : value;
+  return { index: index || readState().index, query, from, to, esql };
+}
+
+/** Replaces the URL with one whose times are those of the shown result, and copies it where the browser allows that. */
+async function copyLink() {
+  const { from, to } = results?.pinnedState ?? readState();
+  updateState({ from: formatTime(parseTime(from)), to: formatTime(parseTime(to)), isLive: false });
+  await navigator.clipboard?.writeText(location.origin + location.pathname + location.hash);
 }
 
 export function initializeExplorer() {
@@ -33,6 +44,11 @@ export function initializeExplorer() {
     event.preventDefault();
     updateState(readForm());
   };
+  getElement("esql").onkeydown = (event) => {
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) updateState(readForm());
+  };
+  getElement("copy-link").onclick = () =>
+    copyLink().catch((error) => showError("Cannot copy the link.", error));
   getElement("preset").onchange = () =>
     updateState({ ...readForm(), from: getInput("preset").value, to: "now" });
   getElement("live").onclick = () => {
@@ -53,7 +69,7 @@ export function initializeExplorer() {
       const form = readForm();
       if (createFragment(form) !== createFragment({})) updateState(form);
       const showProgress = (/** @type {number} */ count) => button.replaceChildren(formatCount(count));
-      return exportLines(results.pinnedState, results.matchCount ?? 0, format, showProgress);
+      return exportLines(results?.pinnedState ?? readState(), results?.matchCount ?? 0, format, showProgress);
     });
   }
   // A browser lists only the suggestions that match the input's text, so the text becomes the placeholder.
@@ -78,12 +94,22 @@ function renderForm(state) {
   preset.value = state.to === "now" ? state.from : "";
   preset.value ||= "";
   getElement("live").ariaPressed = String(state.isLive);
+  /** @type {(text: string, changes: Partial<State>, kind?: string) => HTMLElement} */
+  const createChip = (text, changes, kind = "") =>
+    createElement(
+      "span",
+      "chip",
+      createElement("span", "value", text),
+      createSmallButton("×", `Remove the ${kind}${text}`, () => updateState(changes)),
+    );
   const chips = state.filters.map((filter) => {
     const text = `${filter.field.replace(/\.keyword$/, "")} ${filter.isExcluded ? "≠" : "="} ${filter.value}`;
-    const removeFilter = () => updateState({ filters: state.filters.filter((other) => other !== filter) });
-    const button = createSmallButton("×", `Remove the filter ${text}`, removeFilter);
-    return createElement("span", "chip", createElement("span", "value", text), button);
+    return createChip(text, { filters: state.filters.filter((other) => other !== filter) }, "filter ");
   });
+  for (const name of state.view === "logs" ? state.columns : []) {
+    chips.push(createChip(`column ${name}`, { columns: state.columns.filter((other) => other !== name) }));
+  }
+  if (state.view === "logs" && state.split) chips.push(createChip(`split by ${state.split}`, { split: "" }));
   getElement("filters").replaceChildren(...chips);
 }
 
@@ -93,5 +119,8 @@ function renderForm(state) {
  */
 export function showExplorer(state, signal) {
   renderForm(state);
-  results = showResults(state, signal);
+  results = undefined;
+  if (state.view === "patterns") showPatterns(state, signal);
+  else if (state.view === "esql") showEsql(state, signal);
+  else results = showResults(state, signal);
 }

@@ -2,7 +2,7 @@
 
 import { createElement, createSmallButton, getElement } from "./dom.js";
 import { formatCount } from "./format.js";
-import { addFilter } from "./state.js";
+import { addColumn, addFilter, updateState } from "./state.js";
 
 /** @typedef {{buckets: {key: unknown, key_as_string?: string, doc_count: number}[], sum_other_doc_count: number, missingCount: number, field: string}} Terms */
 
@@ -72,7 +72,18 @@ export function renderFields(fields, breakdowns, lineCount, refresh) {
       else openFields.add(name);
       refresh();
     };
-    return createElement("div", "", button, terms ? createBreakdown(terms, lineCount) : "");
+    const actions = createElement(
+      "span",
+      "actions",
+      name === "_index" ? "" : createSmallButton("⊞", `Show the column ${name}`, () => addColumn(name)),
+      createSmallButton("▥", `Split the histogram by ${name}`, () => updateState({ split: name })),
+    );
+    return createElement(
+      "div",
+      "",
+      createElement("div", "field-row", button, actions),
+      terms ? createBreakdown(terms, lineCount) : "",
+    );
   });
   const omittedCount = names.length - items.length;
   const note = omittedCount > 0 ? `${formatCount(omittedCount)} more fields are not listed.` : "";

@@ -3,6 +3,7 @@
 import { createIndexPath, fetchJson } from "./api.js";
 import { createElement } from "./dom.js";
 import { formatTime } from "./format.js";
+import RULES from "./hint_rules.json" with { type: "json" };
 import { createSort, parseTime } from "./search.js";
 import { createFragment } from "./state.js";
 
@@ -28,7 +29,7 @@ export async function createTimeRangeHint(state, signal) {
  * @param {string} query
  */
 function maskLiterals(query) {
-  return query.replace(/\\.|"(\\.|[^"])*"|[[{].*?[\]}]/g, "_");
+  return query.replace(new RegExp(RULES.literal, "gu"), "_");
 }
 
 /**
@@ -36,8 +37,7 @@ function maskLiterals(query) {
  * @param {Map<string, string>} fields From `fetchFields`. Empty if they are unknown.
  */
 export function listUnknownFields(query, fields) {
-  const clauses = maskLiterals(query).replace(/_exists_:([^\s)]+)/g, "$1:");
-  const matches = [...clauses.matchAll(/(?:^|[\s(])[+!-]?([@\p{L}][\p{L}\d_.-]*):(?!\/\/|:)/gu)];
+  const matches = [...maskLiterals(query).matchAll(new RegExp(RULES.fieldName, "gu"))];
   return matches
     .map(([, name]) => name)
     .filter((name) => {
@@ -69,9 +69,13 @@ function hasMixedOperators(syntax) {
 export function listHints(state, fields, shardCount, lineCount) {
   if (shardCount === 0) return [`No index matches "${state.index}".`];
   const syntax = maskLiterals(state.query);
-  const hints = [...syntax.matchAll(/(?<=^|\s)(and|or|not)(?=\s)/g)].map(
-    ([word]) => `"${word}" is searched as a word. The operator is ${word.toUpperCase()}.`,
-  );
+  const hints = RULES.rules
+    .filter((rule) => lineCount === 0 || !rule.needsEmptyResult)
+    .flatMap(({ pattern, hint }) =>
+      [...syntax.matchAll(new RegExp(pattern, "gu"))].map((match) =>
+        hint.replace(/\$(\d)/g, (_, group) => match[group]),
+      ),
+    );
   if (hasMixedOperators(syntax)) {
     hints.push("OR makes the clauses beside it optional. Use parentheses, as in a (b OR c).");
   }

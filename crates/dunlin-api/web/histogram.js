@@ -1,13 +1,14 @@
 // The histogram of matching lines. A drag or a click selects whole buckets as the new time range.
 
 import { createPlot } from "./chart.js";
-import { createSvgElement, getElement } from "./dom.js";
+import { createElement, createSvgElement, getElement } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { updateState } from "./state.js";
 
 /**
  * @typedef {Record<"error" | "warning", {doc_count: number}>} LevelCounts
  * @typedef {{key: number, doc_count: number, levels?: {buckets: LevelCounts}}} Bucket
+ * @typedef {{key: unknown, key_as_string?: string, volume: {buckets: Bucket[]}}} Series
  */
 
 const HEIGHT = 150;
@@ -17,8 +18,9 @@ const HEIGHT = 150;
  * @param {number} intervalMs
  * @param {{from: number, to: number}} range The counted times, which can cover a part of the first and last bucket.
  * @param {boolean} hasErrorCounts Whether every level field was aggregated.
+ * @param {Series[]} [split] The most frequent values of the field that splits the bars.
  */
-export function renderHistogram(buckets, intervalMs, range, hasErrorCounts) {
+export function renderHistogram(buckets, intervalMs, range, hasErrorCounts, split) {
   const container = getElement("histogram");
   // A live tail must not replace the chart during a drag.
   if (container.querySelector(".selection")) return;
@@ -28,11 +30,30 @@ export function renderHistogram(buckets, intervalMs, range, hasErrorCounts) {
   const extent = { width: container.clientWidth, height: HEIGHT, startTime, endTime, maxValue };
   const { svg, getX, getY, getTime } = createPlot(extent, "Lines over time. Drag to zoom.");
   const width = (getX(startTime + intervalMs) - getX(startTime)) * 0.86;
+  const series = (split ?? []).map((value, index) => ({
+    className: `series-${index}`,
+    label: value.key_as_string ?? String(value.key),
+    counts: new Map(value.volume.buckets.map((bucket) => [bucket.key, bucket.doc_count])),
+  }));
+  const legend = split ? [...series, { className: "other", label: "other or no value" }] : [];
+  getElement("legend").replaceChildren(
+    ...legend.map(({ className, label }) => createElement("span", `legend ${className}`, `■ ${label}`)),
+  );
   for (const { key, doc_count: total, levels } of buckets) {
     const [error, warning] = [levels?.buckets.error.doc_count ?? 0, levels?.buckets.warning.doc_count ?? 0];
-    const counts = { error, warning, normal: total - error - warning };
-    const errors = hasErrorCounts ? `, ${formatCount(counts.error)} errors` : "";
-    const tooltip = `${formatTime(key)} UTC\n${formatCount(total)} lines${errors}`;
+    const parts = series.map((value) => ({ ...value, count: value.counts.get(key) ?? 0 }));
+    // A line with several values is in several series, which then share the bar.
+    const partCount = parts.reduce((sum, { count }) => sum + count, 0);
+    const scale = Math.min(total / partCount, 1);
+    const counts = split
+      ? {
+          ...Object.fromEntries(parts.map(({ className, count }) => [className, count * scale])),
+          other: total - partCount,
+        }
+      : { error, warning, normal: total - error - warning };
+    const errors = hasErrorCounts ? `, ${formatCount(error)} errors` : "";
+    const details = parts.map(({ label, count }) => `\n${label}: ${formatCount(count)}`).join("");
+    const tooltip = `${formatTime(key)} UTC\n${formatCount(total)} lines${errors}${details}`;
     const bar = createSvgElement("g", { class: "bar" }, createSvgElement("title", {}, tooltip));
     let stackedCount = 0;
     for (const [level, count] of Object.entries(counts).filter(([, count]) => count > 0)) {

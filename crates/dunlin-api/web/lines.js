@@ -14,7 +14,7 @@ import { createSurroundingLinesButton } from "./surrounding.js";
  * @typedef {Hit & {precedesGap?: boolean}} Line With `precedesGap`, the live tail has skipped lines below it.
  */
 
-const MESSAGE_FIELDS = ["message", "msg", "body.text", "log", "MESSAGE"];
+export const MESSAGE_FIELDS = ["message", "msg", "body.text", "log", "MESSAGE"];
 const MAX_SUMMARY_LENGTH = 600;
 const MAX_COLUMN_LENGTH = 40;
 
@@ -89,12 +89,23 @@ function createLine(hit, fields) {
       .find(([, json]) => !/^(""|null|\[\s*\])$/.test(json))?.[1];
   const levelJson = findValue(LEVEL_FIELDS) ?? '""';
   const level = formatValue(levelJson);
+  const { columns } = readState();
+  const columnTexts = columns.map((name) =>
+    entries
+      .filter((entry) => entry[0] === name)
+      .map(([, json]) => formatValue(json))
+      .join(", ")
+      .slice(0, MAX_SUMMARY_LENGTH),
+  );
   const summary = createElement(
     "summary",
     "",
     createElement("time", "muted", hit.sort[0] === null ? "-" : formatTime(hit.sort[0])),
     createElement("span", `level ${classifyLevel(levelJson)}`, level),
     createElement("span", "muted", hit._index),
+    ...columnTexts.map((text, index) =>
+      Object.assign(createElement("span", "column", text), { title: columns[index] }),
+    ),
     createElement(
       "span",
       "message",
@@ -130,7 +141,10 @@ function createLine(hit, fields) {
  * @param {number} unlistedCount The matches that a live tail does not list, if some may be older than `lines`.
  */
 export function renderLines(lines, fields, unlistedCount = 0) {
-  const [container, previousElements] = [getElement("lines"), elementsByKey];
+  const container = getElement("lines");
+  const columns = JSON.stringify(readState().columns);
+  const previousElements = container.dataset.columns === columns ? elementsByKey : new Map();
+  container.dataset.columns = columns;
   /** @type {Set<Element>} */
   const children = new Set();
   elementsByKey = new Map();
@@ -152,6 +166,18 @@ export function renderLines(lines, fields, unlistedCount = 0) {
     if (child === next) next = child.nextElementSibling;
     else container.insertBefore(child, next);
   }
+  const columnWidths = readState().columns.map((_, index) => {
+    const lengths = [...elementsByKey.values()].map(
+      (element) => element.querySelectorAll(".column")[index].textContent?.length ?? 0,
+    );
+    return `${
+      Math.min(
+        lengths.reduce((left, right) => Math.max(left, right), 1),
+        MAX_COLUMN_LENGTH,
+      ) + 0.5
+    }ch`;
+  });
+  container.style.setProperty("--column-widths", [...columnWidths, "1fr"].join(" "));
   for (const column of ["level", "index"]) {
     const lengths = [...elementsByKey.values()].map((element) => element.dataset[column]?.length ?? 0);
     const maxLength = lengths.reduce((left, right) => Math.max(left, right), 0);

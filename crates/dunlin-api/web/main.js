@@ -8,16 +8,20 @@ import { createFragment, readState } from "./state.js";
 
 let controller = new AbortController();
 
+const VIEWS = ["logs", "patterns", "esql", "cluster"];
+
 /**
  * Cancels the requests of the previous view.
- * @param {"logs" | "cluster" | "sign-in"} activeView
+ * @param {string} activeView One of `VIEWS`, or `sign-in`.
  */
 function activateView(activeView) {
   controller.abort();
   controller = new AbortController();
   hideBanner();
-  for (const view of ["logs", "cluster"]) {
-    getElement(`${view}-view`).hidden = view !== activeView;
+  getElement("cluster-view").hidden = activeView !== "cluster";
+  getElement("logs-view").hidden = ["cluster", "sign-in"].includes(activeView);
+  getElement("logs-view").dataset.view = activeView;
+  for (const view of VIEWS) {
     getElement(`${view}-link`).setAttribute("href", createFragment({ view }));
     getElement(`${view}-link`).ariaCurrent = view === activeView ? "page" : null;
   }
@@ -27,7 +31,7 @@ function activateView(activeView) {
 
 function renderPage() {
   const state = readState();
-  activateView(state.view === "cluster" ? "cluster" : "logs");
+  activateView(VIEWS.includes(state.view) ? state.view : "logs");
   if (state.view === "cluster") showCluster(controller.signal);
   else showExplorer(state, controller.signal);
 }

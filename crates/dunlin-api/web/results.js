@@ -2,13 +2,22 @@
 // Further pages, breakdowns and exports use the time range that this search covered, however long ago it ran.
 
 import { pollUntilAborted, showError } from "./api.js";
-import { bindButton, createElement, getElement, hideBanner, showBanner } from "./dom.js";
+import {
+  bindButton,
+  createElement,
+  getElement,
+  hideBanner,
+  hideErrorBanner,
+  isPointerDown,
+  showBanner,
+} from "./dom.js";
 import { openFields, renderFields } from "./fields.js";
 import { formatCount } from "./format.js";
 import { createTimeRangeHint, listHints, listUnknownFields } from "./hints.js";
 import { renderHistogram } from "./histogram.js";
 import { LEVEL_FIELDS } from "./levels.js";
 import { getLineKey, renderLines } from "./lines.js";
+import { showProgress } from "./progress.js";
 import {
   createBoundsAggregation,
   createHistogramRequest,
@@ -109,7 +118,8 @@ function listTailRanges(lines, isComplete) {
 }
 
 function clearResults() {
-  for (const id of ["summary", "hints", "histogram", "lines", "fields"]) getElement(id).replaceChildren();
+  for (const id of ["summary", "hints", "histogram", "legend", "lines", "fields"])
+    getElement(id).replaceChildren();
   getElement("more").hidden = true;
 }
 
@@ -130,9 +140,11 @@ class Results {
 
   /**
    * @param {State} state
-   * @param {AbortSignal} signal
+   * @param {AbortSignal} viewSignal
    */
-  constructor(state, signal) {
+  constructor(state, viewSignal) {
+    const { signal, endProgress } = showProgress(viewSignal);
+    this.endProgress = endProgress;
     this.state = state;
     this.pinnedState = state;
     this.signal = signal;
@@ -178,7 +190,10 @@ class Results {
     }
     const reloadBreakdowns = () =>
       this.searchWithBreakdowns(this.pinnedState, { size: 0 }).then(
-        (result) => result.renderBreakdowns(),
+        (result) => {
+          hideErrorBanner();
+          result.renderBreakdowns();
+        },
         (error) => this.reportError(error),
       );
     /** @type {() => void} */
@@ -227,12 +242,12 @@ class Results {
   /**
    * Returns the search's response, and the lines to list. If an older line of a live tail was late, changed or
    * deleted, it fetches the whole list.
-   * @param {object} volume The histogram's aggregation.
+   * @param {object} histogram Its aggregations.
    * @returns {Promise<{response: any, lines: Line[]}>}
    */
-  async searchNewestLines(volume) {
+  async searchNewestLines(histogram) {
     const { state, lines: shownLines } = this;
-    const aggregations = { volume, ...createBoundsAggregation(state) };
+    const aggregations = { ...histogram, ...createBoundsAggregation(state) };
     /** @param {number} size */
     const searchLines = (size) =>
       this.searchWithBreakdowns(state, { size, sort: createSort(state.order), version: true }, aggregations);
@@ -247,9 +262,9 @@ class Results {
     return { response, lines: response.isPartial ? mergePartialTail(hits, shownLines) : hits };
   }
 
-  /** Whether a poll that was in flight at "Pause" must leave the view unchanged. */
+  /** Whether a poll that was in flight at "Pause", or ends during a click, must leave the view unchanged. */
   isViewFrozen() {
-    return this.state.isLive && this.isPaused && this.matchCount !== undefined;
+    return this.state.isLive && (this.isPaused || isPointerDown()) && this.matchCount !== undefined;
   }
 
   /** Tries the aggregation of each level field and open field alone. Returns whether one was refused. */
@@ -262,7 +277,7 @@ class Results {
       );
     if (await isRefused({})) return false;
     const previousCount = this.refusedFields.size;
-    for (const name of new Set([...LEVEL_FIELDS, ...openFields])) {
+    for (const name of new Set([...LEVEL_FIELDS, ...openFields, this.state.split])) {
       for (const field of this.listValueFields(name)) {
         if (await isRefused({ values: { terms: { field, size: 1 } } })) this.refusedFields.add(name);
       }
@@ -282,14 +297,16 @@ class Results {
     const levelFields = LEVEL_FIELDS.map((name) => this.listValueFields(name)).filter(
       ({ length }) => length > 0,
     );
-    const histogram = createHistogramRequest(state, levelFields);
-    const result = await this.searchNewestLines(histogram.aggregation).catch(async (error) => {
+    const [splitField] = this.listValueFields(state.split);
+    const histogram = createHistogramRequest(state, levelFields, splitField);
+    const result = await this.searchNewestLines(histogram.aggregations).catch(async (error) => {
       if (error.cause !== 400 || !(await this.findRefusedFields())) throw error;
     });
     if (!result) return this.loadFirstPage();
     const { response, lines } = result;
     const { hits, aggregations, took, isPartial, _shards } = response;
     if (!isPartial) hideBanner();
+    this.endProgress();
     if (this.isViewFrozen()) return;
     this.closeReader();
     response.renderBreakdowns();
@@ -305,8 +322,14 @@ class Results {
     getElement("hints").textContent = listHints(state, this.fields, _shards.total, total).join(" ");
     const [from, to] = [this.pinnedState.from, this.pinnedState.to].map(parseTime);
     const hasErrorCounts =
-      levelFields.length > 0 && LEVEL_FIELDS.every((name) => this.fields.get(name) !== "");
-    renderHistogram(aggregations?.volume.buckets ?? [], histogram.intervalMs, { from, to }, hasErrorCounts);
+      !splitField && levelFields.length > 0 && LEVEL_FIELDS.every((name) => this.fields.get(name) !== "");
+    renderHistogram(
+      aggregations?.volume.buckets ?? [],
+      histogram.intervalMs,
+      { from, to },
+      hasErrorCounts,
+      aggregations?.split?.buckets,
+    );
     const keepsOldestMatch = this.hasOldestMatch && lines.length < MAX_TAIL_LINE_COUNT;
     this.hasOldestMatch = keepsOldestMatch || (!isPartial && lines.length >= total);
     this.lines = lines;
@@ -330,6 +353,7 @@ class Results {
       await this.loadFirstPage();
     } catch (error) {
       if (this.signal.aborted) return;
+      this.endProgress();
       this.reportError(error);
       if (this.isViewFrozen()) return;
       // The results of an earlier poll must not pass for this one's.
@@ -338,7 +362,6 @@ class Results {
     } finally {
       clearTimeout(timer);
     }
-    getElement("results").ariaBusy = "false";
   }
 
   closeReader() {
@@ -364,6 +387,7 @@ class Results {
     }
     // The live tail has resumed and replaced the list.
     if (reader !== this.reader) return reader.closePointInTime();
+    hideErrorBanner();
     this.lines = [...reader.hits];
     renderLines(this.lines, this.fields);
     getElement("more").hidden = reader.isComplete;
@@ -388,23 +412,21 @@ class Results {
  * @param {AbortSignal} signal Aborts when the state changes.
  */
 export function showResults(state, signal) {
+  clearResults();
   const results = new Results(state, signal);
   results.setPaused(false);
   bindButton("more", () => {
     results.setPaused(true);
     return results.loadNextPage();
   });
-  clearResults();
-  getElement("summary").textContent = "Searching…";
   getElement("pause").hidden = !state.isLive;
   getElement("pause").onclick = () => results.setPaused(!results.isPaused);
   // Expanding a line pauses the tail, so that the line stays in view.
   const pauseIfOpened = (/** @type {Event} */ event) =>
     /** @type {HTMLDetailsElement} */ (event.target).open && results.setPaused(true);
   getElement("lines").addEventListener("toggle", pauseIfOpened, { capture: true, signal });
-  getElement("results").ariaBusy = "true";
   const refreshTail = async () => (results.isPaused ? undefined : results.refreshResults());
-  if (state.isLive) pollUntilAborted(refreshTail, LIVE_INTERVAL_MS, signal);
+  if (state.isLive) pollUntilAborted(refreshTail, LIVE_INTERVAL_MS, results.signal);
   else results.refreshResults();
   return results;
 }

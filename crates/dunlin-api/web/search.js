@@ -1,6 +1,7 @@
 // Turns the page's state into search requests.
 
 import { createIndexPath, fetchJson, getServerTime } from "./api.js";
+import { SERIES_COUNT } from "./chart.js";
 import { showBanner } from "./dom.js";
 import { formatTime } from "./format.js";
 import { createLevelAggregation } from "./levels.js";
@@ -61,9 +62,10 @@ export function createSort(order) {
 
 /**
  * @param {State} state
- * @param {string[][]} levelFields Split each bucket.
+ * @param {string[][]} levelFields Split each bucket, unless there is a `splitField`.
+ * @param {string} [splitField]
  */
-export function createHistogramRequest(state, levelFields) {
+export function createHistogramRequest(state, levelFields, splitField) {
   const spanMs = parseTime(state.to) - parseTime(state.from);
   if (spanMs <= 0) throw new Error(`The start "${state.from}" is not before the end "${state.to}".`);
   const interval =
@@ -75,9 +77,13 @@ export function createHistogramRequest(state, levelFields) {
       min_doc_count: 0,
       extended_bounds: { min: createBound(state.from), max: createBound(state.to, -1) },
     },
-    aggs: levelFields.length > 0 ? { levels: createLevelAggregation(levelFields) } : undefined,
+    aggs: levelFields.length > 0 && !splitField ? { levels: createLevelAggregation(levelFields) } : undefined,
   };
-  return { interval, intervalMs: parseDuration(interval), aggregation };
+  const split = splitField && {
+    terms: { field: splitField, size: SERIES_COUNT },
+    aggs: { volume: { date_histogram: { field: "@timestamp", fixed_interval: interval, min_doc_count: 1 } } },
+  };
+  return { interval, intervalMs: parseDuration(interval), aggregations: { volume: aggregation, split } };
 }
 
 /** @param {State} state */

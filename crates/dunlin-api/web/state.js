@@ -13,6 +13,9 @@ import { getInput } from "./dom.js";
  * @property {boolean} isLive
  * @property {"asc" | "desc"} order
  * @property {Filter[]} filters
+ * @property {string[]} columns The fields that each line shows before its message.
+ * @property {string} split The field that splits the histogram instead of the level.
+ * @property {string} esql
  * @property {number} [nowMs] The value of `now` in `query`. Only `pinTimeRange` sets it, and it is not in the URL.
  */
 
@@ -32,18 +35,27 @@ export function readState() {
     isLive: parameters.has("live"),
     order: parameters.has("oldest") && !parameters.has("live") ? "asc" : "desc",
     filters,
+    columns: parameters.getAll("column"),
+    split: parameters.get("split") ?? "",
+    esql: parameters.get("esql") ?? "",
   };
 }
 
 /** @param {Partial<State>} changes */
 export function createFragment(changes) {
-  const { view, index, query, from, to, isLive, order, filters } = { ...readState(), ...changes };
+  const { view, index, query, from, to, isLive, order, filters, columns, split, esql } = {
+    ...readState(),
+    ...changes,
+  };
   const parameters = new URLSearchParams({ view, index, q: query, from, to });
   if (isLive) parameters.set("live", "true");
   if (order === "asc") parameters.set("oldest", "true");
   for (const { field, value, isExcluded } of filters) {
     parameters.append(`${isExcluded ? "not" : "is"}.${field}`, value);
   }
+  for (const column of columns) parameters.append("column", column);
+  if (split) parameters.set("split", split);
+  if (esql) parameters.set("esql", esql);
   return `#${parameters}`;
 }
 
@@ -63,4 +75,9 @@ export function addFilter(filter) {
     ({ field, value }) => field !== filter.field || value !== filter.value,
   );
   updateState({ filters: [...others, filter] });
+}
+
+/** @param {string} name */
+export function addColumn(name) {
+  updateState({ columns: [...new Set([...readState().columns, name])] });
 }

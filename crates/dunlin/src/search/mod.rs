@@ -2,6 +2,7 @@
 
 mod context;
 mod csv;
+mod hints;
 mod output;
 mod point_in_time;
 
@@ -370,6 +371,7 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     if shards["total"] == 0 {
         eprintln!("note: no index matches --index [{}]", selection.index);
     }
+    selection.print_hints(&client, total["value"] == 0).await;
     let excess_count = arguments.get_time_bounds().remove_excess_hits(&mut hits);
     let (mut hit_count, mut match_count) = (hits.len(), count_matches(&total, excess_count));
     if arguments.has_next_page(&request, hit_count + excess_count, hit_count)
