@@ -75,7 +75,7 @@ impl SourceFilter {
     }
 
     /// `None` if `mapping` keeps all of `_source`.
-    pub(crate) fn from_mapping(mapping: &Mapping) -> Option<Self> {
+    pub fn from_mapping(mapping: &Mapping) -> Option<Self> {
         let rule = mapping.rules.iter().find(|rule| rule.effect == RuleEffect::SourceFilter)?;
         let filter =
             Self { is_disabled: false, includes: rule.paths.clone(), excludes: rule.excluded_paths.clone() };
@@ -83,7 +83,7 @@ impl SourceFilter {
     }
 
     /// Whether the filter keeps a scalar at `path`.
-    pub(crate) fn keeps_path(&self, path: &str) -> bool {
+    pub fn keeps_path(&self, path: &str) -> bool {
         let (mut source, mut output) = (Vec::new(), Vec::new());
         JsonWriter { output: &mut source }.write_raw("{").write_string(path).write_raw(":0}");
         self.write_source(&mut output, &source).is_ok() && output != b"{}"

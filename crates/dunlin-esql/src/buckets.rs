@@ -4,11 +4,12 @@
 //! holds, or an integer beyond a double's precision. The reader detects each, and the query then runs as a table aggregation.
 
 use dunlin_core::convert_from_milliseconds;
+use dunlin_core::limits::MAX_RESULT_WINDOW;
 use dunlin_query::table::*;
 use dunlin_query::{
-    Aggregation, AggregationKind, AggregationResult, BucketKey, DateHistogramAggregation, DateRounding,
-    Metric, SearchRequest, SearchResult, TIMESTAMP_FIELD, TermsAggregation, TimeZoneId, TrackTotalHits,
-    Value, ValueSource,
+    Aggregation, AggregationKind, AggregationResult, BucketKey, BucketOrder, DateHistogramAggregation,
+    DateRounding, Metric, SearchRequest, SearchResult, SortOrder, TIMESTAMP_FIELD, TermsAggregation,
+    TimeZoneId, TrackTotalHits, Value, ValueSource,
 };
 
 /// A larger `terms` aggregation would be scheduled as a heavy search.
@@ -22,6 +23,8 @@ pub(crate) struct BucketPlan {
     keys: Vec<(Slot, DataType)>,
     /// With the type of its operand, unless it counts rows.
     aggregates: Vec<(Aggregate, Option<DataType>)>,
+    /// The query's result has no term that the `terms` aggregation leaves out.
+    is_limited: bool,
 }
 
 fn create_source(field: &InputField) -> ValueSource {
@@ -47,7 +50,7 @@ impl BucketPlan {
             }
             _ => return None,
         };
-        let mut plan = Self { keys: Vec::new(), aggregates: Vec::new() };
+        let mut plan = Self { keys: Vec::new(), aggregates: Vec::new(), is_limited: false };
         let mut aggregations = Vec::new();
         for aggregate in &grouping.aggregates {
             let field = aggregate
@@ -113,10 +116,43 @@ impl BucketPlan {
         Some(plan)
     }
 
+    /// If `final_stages` keep the first groups by their counts or their only key, the `terms` aggregation of `request`
+    /// selects those among any number of groups. The key's field must have no value of another type.
+    pub fn lower_limit(&mut self, final_stages: &[Stage], request: &mut SearchRequest) -> Option<()> {
+        let ([(key_slot, _)], Some(Aggregation { kind: AggregationKind::Terms(terms), .. })) =
+            (&self.keys[..], request.aggregations.first_mut())
+        else {
+            return None;
+        };
+        let mut stages = final_stages.iter().filter(|stage| !matches!(stage, Stage::Evaluate { .. }));
+        let (sort, limit) = match (stages.next()?, stages.next()) {
+            (Stage::Limit(limit), _) => (&[][..], *limit),
+            (Stage::Sort(sort), Some(Stage::Limit(limit))) => (&sort[..], *limit),
+            _ => return None,
+        };
+        let is_row_count = |slot| {
+            self.aggregates.iter().any(|(aggregate, _)| aggregate.output == slot && aggregate.input.is_none())
+        };
+        let create_order = |path: &str, order| BucketOrder { path: path.to_owned(), order };
+        let translate_key = |&SortColumn { slot, order, .. }| match slot == *key_slot {
+            true => Some(create_order("_key", order)),
+            false => is_row_count(slot).then(|| create_order("_count", order)),
+        };
+        let mut order = sort.iter().map(translate_key).collect::<Option<Vec<_>>>()?;
+        if order.is_empty() {
+            order.push(create_order("_key", SortOrder::Ascending));
+        }
+        (terms.size, terms.order) = ((limit as usize <= MAX_RESULT_WINDOW).then_some(limit.max(1))?, order);
+        self.is_limited = true;
+        Some(())
+    }
+
     /// `None` unless the table is certain to be exact.
     pub fn read_table(&self, result: &SearchResult) -> Option<Table> {
         let mut rows = Vec::new();
         self.read_rows(&[], result.total?.value, &result.aggregations, &mut rows)?;
+        // As from a table aggregation, so that ties and a query without a sort have the same order.
+        rows.sort_by(|left, right| left[..self.keys.len()].cmp(&right[..self.keys.len()]));
         let slots = self
             .keys
             .iter()
@@ -150,7 +186,9 @@ impl BucketPlan {
         };
         for result in results {
             match result {
-                AggregationResult::Buckets { buckets, other_doc_count: 0 } => {
+                AggregationResult::Buckets { buckets, other_doc_count }
+                    if *other_doc_count == 0 || self.is_limited =>
+                {
                     for bucket in buckets {
                         let BucketKey::Value(stored_key) = &bucket.key else { return None };
                         let key = Some(key_type.coerce_value(stored_key.clone()))

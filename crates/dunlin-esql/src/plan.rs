@@ -184,7 +184,12 @@ impl Planner<'_> {
         let (mut searches, mut request) = (Vec::new(), self.base_request.clone());
         // A bucket counts a row as often as its `_doc_count` says.
         let has_weights = self.schemas.iter().any(|schema| describe_column(schema, "_doc_count").is_some());
-        if !has_weights && let Some(plan) = BucketPlan::lower_grouping(&scan, grouping, &mut request) {
+        if !has_weights && let Some(mut plan) = BucketPlan::lower_grouping(&scan, grouping, &mut request) {
+            if grouping.keys.iter().all(|key| {
+                self.query.fields.get(&key.0).is_some_and(|field| !field.description.may_have_other_types)
+            }) {
+                plan.lower_limit(&final_stages, &mut request);
+            }
             searches.push(self.create_search(request, Input::Buckets(plan), final_stages.clone()));
         }
         let output =
@@ -261,5 +266,29 @@ impl PlannedSearch {
             (Input::Rows { fields, .. }, _) => Some(rows::read_table(fields, &response)?),
         };
         table.map(|table| run_stages(table, &self.stages, &self.slots)).transpose()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dunlin_schema::{FieldKinds, Mapping, PathRule, RuleEffect, ValueKind};
+
+    use super::*;
+
+    #[test]
+    fn field_that_a_mapping_removes_from_the_source_is_listed_only_by_name() {
+        let excluded_paths = vec!["secret".to_owned()];
+        let rules =
+            vec![PathRule { effect: RuleEffect::SourceFilter, excluded_paths, ..PathRule::default() }];
+        let kinds = ["level", "secret.token"].map(|path| (path, ValueKind::Text.into()));
+        let mapping = Mapping { rules, ..Mapping::default() }.into();
+        let schemas = [IndexSchema { mapping, kinds: FieldKinds::from_sorted(kinds, false) }];
+        let list_columns = |query: &str| {
+            let request = crate::parse_request(format!(r#"{{"query": "{query}"}}"#).as_bytes(), 0).unwrap();
+            let columns = QueryPlan::new(&request, &schemas).unwrap().columns;
+            Vec::from_iter(columns.into_iter().map(|column| column.name))
+        };
+        assert_eq!(list_columns("FROM logs"), ["@timestamp", "level"]);
+        assert_eq!(list_columns("FROM logs | KEEP secret.token"), ["secret.token"]);
     }
 }

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use dunlin_core::codec::measure_message;
 use dunlin_core::limits::MAX_SEARCH_DURATION;
-use dunlin_core::{Error, ErrorKind, HashSet, RequestLimits, Result, StepOptions, format_error};
+use dunlin_core::{
+    Error, ErrorKind, HashSet, RequestLimits, Result, StepOptions, UsageCounters, format_error,
+};
 use dunlin_esql::{DEFAULT_LIMIT, EsqlRequest, Format, QueryPlan};
 use dunlin_query::{HitContent, Query, SearchRequest, SearchResponse, TrackTotalHits};
 use dunlin_schema::IndexSchema;
@@ -78,7 +80,7 @@ struct QueryRun<'a> {
 }
 
 impl QueryRun<'_> {
-    /// Runs `job` within the request's deadline and memory budget.
+    /// Runs `job` within the request's deadline and memory budget, and adds its time to the usage of the request's key.
     async fn run_job<T: Send + 'static>(
         &self,
         byte_count: usize,
@@ -95,7 +97,16 @@ impl QueryRun<'_> {
             self.request.get_tenant(),
             environment.get_monotonic_time() + remaining_time,
         ));
-        self.request.run_sized_job(byte_count, move || limits.run_step(StepOptions::default(), job)).await
+        let (environment, key_id) = (environment.clone(), self.request.principal.key_id.clone());
+        let run_metered_job = move || {
+            let start_time = environment.get_monotonic_time();
+            let result = limits.run_step(StepOptions::default(), job);
+            let search_cpu_nanos = (environment.get_monotonic_time() - start_time).as_nanos();
+            let counters = UsageCounters { search_cpu_nanos, ..UsageCounters::default() };
+            environment.record_usage(|usage| usage.add_to_key(key_id.as_deref(), counters));
+            result
+        };
+        self.request.run_sized_job(byte_count, run_metered_job).await
     }
 
     async fn create_plan(&self, schemas: &Schemas) -> Result<Arc<QueryPlan>> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use dunlin_core::{Result, check_step, matches_wildcard};
+use dunlin_dsl::SourceFilter;
 use dunlin_query::table::{ColumnDescription, DataType, InputField, Slot, describe_column};
 use dunlin_schema::TIMESTAMP_FIELD;
 
@@ -125,6 +126,11 @@ impl Binder<'_> {
                     .map(String::as_str)
                     .chain(schema.kinds.list_paths().map(|(path, _)| path)),
             );
+        }
+        // As `docvalue_fields` of a search, a query can still name a field that a mapping removes from `_source`.
+        for filter in self.schemas.iter().filter_map(|schema| SourceFilter::from_mapping(&schema.mapping)) {
+            check_step(64 * names.len() * filter.count_patterns())?;
+            names.retain(|name| *name == TIMESTAMP_FIELD || filter.keeps_path(name));
         }
         for column in &self.query.columns {
             names.remove(&*column.name);

@@ -15,6 +15,7 @@ mod cursors;
 mod dates;
 mod deletions;
 mod documents;
+mod esql;
 mod field_kinds;
 mod field_types;
 mod index_clauses;
