@@ -82,6 +82,10 @@ def test_builder_extracts_and_aggregates(client: Elasticsearch) -> None:
             "DROP @*, client*, large, tags, _id | RENAME status AS code | SORT code, message DESC | LIMIT 1",
             [["GET /a took 10ms", 200]],
         ),
+        (
+            "STATS FIRST(message, @timestamp), LAST(status, @timestamp), FIRST(tags, large) WHERE status > 0",
+            [["GET /a took 10ms", [200, 500], "x"]],
+        ),
         ("LIMIT 0", []),
     ],
 )

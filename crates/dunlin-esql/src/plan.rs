@@ -82,7 +82,7 @@ fn prune_stages(query: &BoundQuery, stages: &[Stage], needed_slots: impl IntoIte
 }
 
 fn list_inputs(grouping: &Grouping) -> impl Iterator<Item = Slot> {
-    let operands = grouping.aggregates.iter().flat_map(|aggregate| [aggregate.input, aggregate.filter]);
+    let operands = grouping.aggregates.iter().flat_map(Aggregate::list_operands);
     grouping.keys.iter().map(|key| key.0).chain(operands.flatten())
 }
 

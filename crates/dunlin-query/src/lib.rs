@@ -7,6 +7,7 @@
 //! groups. So each value's meaning depends only on itself and the schema, not on its neighbours' types.
 
 mod binding;
+mod category;
 mod conversion;
 mod cursor;
 mod epoch;
@@ -27,6 +28,7 @@ pub mod table;
 mod value;
 
 pub use binding::{BoundRequest, BoundSchema};
+pub use category::list_category_words;
 pub use cursor::{CursorKey, TypeConflict};
 pub use execute::{HitMode, ReadStrategy, SegmentContext};
 pub use finalize::MAX_RESULT_VALUES;

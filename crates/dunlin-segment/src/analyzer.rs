@@ -96,7 +96,7 @@ pub(crate) fn has_digit(bytes: &[u8]) -> bool {
 
 /// Calls `visit(byte range, whether it has an ASCII digit)` for each token.
 #[inline]
-pub(crate) fn visit_token_spans(text: &[u8], mut visit: impl FnMut(Range<usize>, bool)) {
+pub fn visit_token_spans(text: &[u8], mut visit: impl FnMut(Range<usize>, bool)) {
     if has_escape(text) {
         visit_spans_between_escapes(convert_to_str(text), &mut visit)
     } else if text.is_ascii() {

@@ -12,6 +12,7 @@ mod postings;
 mod selection;
 mod strings;
 mod substring;
+mod templates;
 mod text;
 mod text_builder;
 mod text_search;
@@ -29,6 +30,7 @@ pub(crate) use part_sketch::PartSketch;
 pub use postings::Postings;
 pub use selection::Selection;
 pub use strings::StringColumn;
+pub use templates::TemplateCodes;
 pub use token_matcher::TokenMatcher;
 pub use value_index::ValueIndex;
 

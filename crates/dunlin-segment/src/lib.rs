@@ -27,7 +27,9 @@ mod read;
 mod section;
 mod shapes;
 
-pub use analyzer::{MAX_TOKEN_CHARACTERS, append_lowercase, classify_token, tokenize, tokenize_unsplit};
+pub use analyzer::{
+    MAX_TOKEN_CHARACTERS, append_lowercase, classify_token, tokenize, tokenize_unsplit, visit_token_spans,
+};
 pub use bitmap::Bitmap;
 pub use build::{
     BuiltSegment, GroupLimits, InputRow, MergeInput, MergeRowMap, MergeStep, MergedSegment, StreamingMerge,
@@ -35,8 +37,8 @@ pub use build::{
 };
 pub use chunk::{ChunkSource, MemoizedChunks, MissingChunks, ReadError, ReadResult, verify_chunk};
 pub use column::{
-    ClassFrequency, Number, NumberColumn, OrderedDates, Postings, Selection, StringColumn, TokenFragment,
-    TokenMatcher, ValueIndex, ValueType,
+    ClassFrequency, Number, NumberColumn, OrderedDates, Postings, Selection, StringColumn, TemplateCodes,
+    TokenFragment, TokenMatcher, ValueIndex, ValueType,
 };
 pub use document::field_paths::visit_field_paths;
 pub use document::{

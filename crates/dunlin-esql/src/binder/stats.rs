@@ -1,15 +1,15 @@
 //! Binds `STATS`: the stages before its grouping, the grouping, and the expressions on its results.
 
 use dunlin_core::Result;
-use dunlin_query::Value;
 use dunlin_query::table::*;
+use dunlin_query::{SortOrder, Value};
 
 use super::functions::{SORT_ORDERS, check_argument_count};
 use super::terms::TypedExpression;
 use super::{Binder, Column, MAX_STAGE_COUNT};
 use crate::syntax::*;
 
-pub(super) const AGGREGATE_NAMES: [&str; 11] = [
+pub(super) const AGGREGATE_NAMES: [&str; 13] = [
     "COUNT",
     "COUNT_DISTINCT",
     "VALUES",
@@ -21,6 +21,8 @@ pub(super) const AGGREGATE_NAMES: [&str; 11] = [
     "MEDIAN",
     "PERCENTILE",
     "TOP",
+    "FIRST",
+    "LAST",
 ];
 const MAX_TOP_COUNT: i64 = 10_000;
 
@@ -120,6 +122,7 @@ impl Binder<'_> {
         let (argument_counts, operand_type) = match name {
             "COUNT" => (0..=1, DataType::Null),
             "COUNT_DISTINCT" => (1..=2, DataType::Null),
+            "FIRST" | "LAST" => (2..=2, DataType::Null),
             "TOP" => (2..=3, DataType::Null),
             "VALUES" | "MIN" | "MAX" => (1..=1, DataType::Null),
             "PERCENTILE" => (2..=2, DataType::Double),
@@ -131,6 +134,13 @@ impl Binder<'_> {
         }
         let (operand, data_type) = self.bind_argument(&arguments[0], operand_type)?;
         let data_type = if data_type == DataType::Text { DataType::Keyword } else { data_type };
+        if let "FIRST" | "LAST" = name {
+            let sort_operand = self.bind_term(&arguments[1])?.0;
+            let order = if name == "FIRST" { SortOrder::Ascending } else { SortOrder::Descending };
+            let function =
+                AggregateFunction::First { sort_input: self.store_expression(sort_operand)?, order };
+            return Ok((function, Some(self.store_expression(operand)?), data_type));
+        }
         let parameter =
             arguments.get(1).map(|term| self.bind_constant(term)).transpose()?.unwrap_or(Cell::NULL);
         let (function, result_type) = match name {

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use dunlin_core::Result;
 use dunlin_segment::{
     ColumnId, ColumnInfo, MissingChunks, NumberColumn, NumberTexts, PackedArray, Postings, ReadError,
-    ReadResult, RowGroup, SegmentReader, StringColumn, ValueIndex, ValueType,
+    ReadResult, RowGroup, SegmentReader, StringColumn, TemplateCodes, ValueIndex, ValueType,
 };
 
 use super::SegmentContext;
@@ -80,6 +80,8 @@ pub(crate) struct ValueColumn<'a> {
     has_key_codes: bool,
     /// For numbers that are read as text, unless their values determine it. It comes with the conversion of that text.
     texts: Option<Rc<(NumberTexts<'a>, Conversion)>>,
+    /// See [`Self::with_template_codes`].
+    templates: Option<Rc<TemplateCodes<'a>>>,
 }
 
 impl<'a> GroupReader<'a> {
@@ -167,7 +169,13 @@ impl<'a> GroupReader<'a> {
             let code_count = values.get_value_index().map_or(0, ValueIndex::get_value_count);
             let texts = self.record_read(self.group.read_number_texts(column.id, code_count))?;
             let texts = texts.map(|texts| Rc::new((texts, text_conversion)));
-            return Ok(Some(ValueColumn { code_count, has_key_codes: false, texts, ..*values }));
+            return Ok(Some(ValueColumn {
+                code_count,
+                has_key_codes: false,
+                texts,
+                templates: None,
+                ..*values
+            }));
         }
         Ok(values)
     }
@@ -272,7 +280,15 @@ impl<'a> ValueColumn<'a> {
                 value_count => (value_count, false),
             },
         };
-        Self { stored, conversion, code_count, postings: None, has_key_codes, texts: None }
+        Self { stored, conversion, code_count, postings: None, has_key_codes, texts: None, templates: None }
+    }
+
+    /// For a caller that reads only the category of each value: texts with one template then share a code, which is read
+    /// as any one of them.
+    pub fn with_template_codes(self) -> Self {
+        let StoredColumn::Strings(column) = &self.stored else { return self };
+        let Some(templates) = column.compute_template_codes() else { return self };
+        Self { code_count: templates.count_codes(), templates: Some(Rc::new(templates)), ..self }
     }
 
     pub fn get_value_index(&self) -> Option<&ValueIndex<'a>> {
@@ -301,8 +317,9 @@ impl<'a> ValueColumn<'a> {
     }
 
     /// The codes by value index, or `None` if a value's code is its index.
-    fn get_codes(&self) -> Option<PackedArray<'a>> {
+    fn get_codes(&self) -> Option<PackedArray<'_>> {
         match &self.stored {
+            _ if let Some(templates) = &self.templates => Some(templates.get_codes()),
             StoredColumn::Strings(column) => column.get_ordinals(),
             StoredColumn::Numbers(column) if self.has_key_codes => Some(column.get_keys()),
             _ => None,
@@ -327,7 +344,7 @@ impl<'a> ValueColumn<'a> {
         }
         let values = index.get_value_range(start).start..index.get_value_range(end.saturating_sub(1)).end;
         *missing_count += (end - start).saturating_sub(values.len() as u32);
-        match self.postings.filter(|_| values.len() == codes.len() as usize) {
+        match self.postings.filter(|_| values.len() == codes.len() as usize && self.templates.is_none()) {
             Some(postings) => {
                 counts.iter_mut().zip(postings.list_counts()).for_each(|(sum, count)| *sum += count)
             }
@@ -368,8 +385,9 @@ impl<'a> ValueColumn<'a> {
             _ if self.code_count == 0 => {}
             StoredColumn::Constant(_) => rows.visit_rows(|row| visit(row, 0)),
             StoredColumn::Strings(column) => {
+                let codes = self.get_codes();
                 visit_value_indexes(column.get_value_index(), rows, |row, index| {
-                    visit(row, column.get_ordinal(index).min(max_code));
+                    visit(row, codes.map_or(index, |codes| codes.get(index) as u32).min(max_code));
                 })
             }
             StoredColumn::Numbers(column) => {
@@ -387,7 +405,9 @@ impl<'a> ValueColumn<'a> {
         match &self.stored {
             StoredColumn::Constant(text) => self.conversion.convert_string(text, output),
             StoredColumn::Strings(column) => {
-                self.conversion.convert_string(column.get_entry(code, buffer), output)
+                let entry =
+                    self.templates.as_ref().map_or(code, |templates| templates.get_sample_entry(code));
+                self.conversion.convert_string(column.get_entry(entry, buffer), output)
             }
             StoredColumn::Numbers(column) => {
                 let number =

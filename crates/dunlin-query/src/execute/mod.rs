@@ -15,6 +15,7 @@ mod list_fields;
 mod metric;
 mod partition;
 mod prune;
+mod row_classes;
 mod rows;
 pub(crate) mod score;
 mod score_bound;

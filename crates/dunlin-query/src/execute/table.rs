@@ -3,7 +3,8 @@
 use dunlin_core::{Result, SegmentId, check_step};
 use dunlin_segment::{Bitmap, NumberColumn, ValueType};
 
-use super::group::{GroupReader, ValueColumn};
+use super::group::{GroupReader, StoredColumn, ValueColumn};
+use super::row_classes::RowClassifier;
 use super::rows::Rows;
 use super::state::CollectContext;
 use crate::plan::field::ValueField;
@@ -135,6 +136,7 @@ pub(crate) struct TableCollector<'a> {
     columns: FieldColumns<'a>,
     /// For [`TableOutput::TopRows`], the timestamps and the sequence numbers.
     hit_columns: Option<(NumberColumn<'a>, NumberColumn<'a>)>,
+    classifier: Option<RowClassifier<'a>>,
     pub result: PartialTable,
 }
 
@@ -146,6 +148,7 @@ impl<'a> TableCollector<'a> {
             first_row: 0,
             columns: Vec::new(),
             hit_columns: None,
+            classifier: plan.find_row_equivalence().map(RowClassifier::new),
             result: PartialTable::default(),
         }
     }
@@ -161,7 +164,22 @@ impl<'a> TableCollector<'a> {
 
     pub fn collect_rows(&mut self, rows: Rows, context: &mut CollectContext) -> Result<()> {
         let (table, old_size) = (&self.plan.request, self.result.get_heap_size());
-        visit_batches(&table.scan, &self.columns, rows, |rows, batch| {
+        let timestamps =
+            self.plan.find_time_field().and_then(|index| match &self.columns[index].first()?.stored {
+                StoredColumn::Numbers(timestamps) => Some(timestamps),
+                _ => None,
+            });
+        let representatives = match &mut self.classifier {
+            Some(classifier) => classifier.select_representatives(&self.columns, timestamps, rows)?,
+            None => None,
+        };
+        let rows = representatives.as_ref().map_or(rows, |representatives| Rows::List(&representatives.rows));
+        let mut batch_end = 0;
+        visit_batches(&table.scan, &self.columns, rows, |rows, mut batch| {
+            batch_end += rows.len();
+            if let Some(representatives) = &representatives {
+                batch.set_weights(&representatives.weights[batch_end - rows.len()..batch_end]);
+            }
             self.result.add_batch(table, batch, |index| {
                 let row = rows[index as usize];
                 let (timestamp, sequence) =

@@ -84,6 +84,15 @@ fn estimate_node_cost(node: &Node, has_large_dictionary: bool, test_columns: Col
 fn estimate_aggregation_cost(plan: &AggregationPlan, test_columns: ColumnTest) -> u64 {
     let own_cost = match &plan.operation {
         Operation::Skip | Operation::TimeHistogram(_) => 0,
+        Operation::Table(plan)
+            if plan.has_few_row_classes(|source| {
+                test_columns(source, |group, column| {
+                    group.has_many_codes(column.id) || group.has_variables(column.id)
+                })
+            }) =>
+        {
+            SLOW_STEP_COST
+        }
         Operation::Table(plan) => DISTINCT_TERM_COST * (1 + plan.request.scan.stages.len() as u64),
         Operation::Metric { kind, .. } if *kind != MetricKind::Distinct => 2,
         Operation::Keys(source)

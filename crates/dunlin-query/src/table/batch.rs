@@ -142,6 +142,8 @@ impl Column {
 #[derive(Clone)]
 pub(crate) struct Batch {
     columns: HashMap<Slot, Column>,
+    /// By origin: the number of stored rows that a row counts as. If `None`, each counts once.
+    weights: Option<Rc<[u32]>>,
     /// Every row has the code 0.
     constant_codes: Rc<Codes>,
 }
@@ -151,6 +153,7 @@ impl Batch {
         let sample_rows = vec![if row_count == 0 { NO_ROW } else { 0 }];
         Self {
             columns: HashMap::default(),
+            weights: None,
             constant_codes: Rc::new(Codes { row_codes: vec![0; row_count], sample_rows }),
         }
     }
@@ -190,6 +193,18 @@ impl Batch {
         self.columns.get(&Slot::MAX).map_or(&[], |column| &column.codes.row_codes)
     }
 
+    /// Only counts read the `weights`, which are parallel to the rows.
+    pub fn set_weights(&mut self, weights: &[u32]) {
+        self.track_origins();
+        self.weights = Some(weights.into());
+    }
+
+    /// Returns a function from a row to its weight.
+    pub fn create_weight_reader(&self) -> impl Fn(u32) -> u64 {
+        let origins = self.list_origins();
+        move |row| self.weights.as_ref().map_or(1, |weights| weights[origins[row as usize] as usize].into())
+    }
+
     /// Replaces the rows by `rows`, which may repeat. Columns that shared their codes still do.
     pub fn select_rows(&mut self, rows: &[u32]) -> Result<()> {
         let (mut selected, mut codes_by_address) = (Self::new(rows.len()), HashMap::default());
@@ -203,7 +218,7 @@ impl Batch {
             });
             selected.set_column(slot, Column { codes: codes.clone(), cells: cells.clone() });
         }
-        *self = selected;
+        *self = Self { weights: self.weights.take(), ..selected };
         Ok(())
     }
 }

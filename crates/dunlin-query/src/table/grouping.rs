@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::batch::{Batch, Column};
 use super::cell::{create_float, create_integer, estimate_value_work};
 use super::{AggregateFunction, Cell, DataType, Grouping};
+use crate::partial::hit_order::compare_with_missing;
 use crate::partial::{DistinctSketch, PartialStats, QuantileSketch, WORK_PER_BUCKET};
 use crate::{MAX_AGGREGATION_BYTES, SortOrder, Value};
 
@@ -21,6 +22,8 @@ enum Accumulator {
     Statistics(Box<PartialStats>),
     /// The first values in the aggregate's order.
     Top(Vec<Value>),
+    /// The sort value and the cell of the first row.
+    First(Option<Box<(Value, Cell)>>),
     Distinct(DistinctSketch),
     Quantiles(Box<QuantileSketch>),
     Values {
@@ -41,6 +44,7 @@ impl Accumulator {
             CountDistinct => Self::Distinct(DistinctSketch::default()),
             Values => Self::Values { values: BTreeSet::new(), byte_count: 0 },
             Min | Max | Top { .. } => Self::Top(Vec::new()),
+            First { .. } => Self::First(None),
             IntegerSum => Self::IntegerSum(None),
             FloatSum | Average | StandardDeviation => Self::Statistics(Box::default()),
             Percentile(_) => Self::Quantiles(Box::default()),
@@ -51,7 +55,7 @@ impl Accumulator {
     fn add_values<'a>(&mut self, function: AggregateFunction, new_values: impl Iterator<Item = &'a Value>) {
         let new_values = new_values.take_while(|value| !is_step_interrupted(estimate_value_work(value)));
         match self {
-            Self::Count(count) => *count += new_values.count() as u64,
+            Self::Count(_) | Self::First(_) => {}
             Self::IntegerSum(sum) => new_values
                 .filter_map(super::numbers::get_wide_integer)
                 .for_each(|integer| *sum.get_or_insert(0) += integer),
@@ -75,6 +79,15 @@ impl Accumulator {
                     _ => (1, SortOrder::Ascending),
                 };
                 let compare = |left: &Value, right: &Value| order.apply_to(left.cmp(right));
+                if limit == 1 {
+                    let best = new_values.min_by(|left, right| compare(left, right));
+                    if let Some(best) =
+                        best.filter(|best| values.iter().all(|old| compare(best, old).is_lt()))
+                    {
+                        *values = vec![best.clone()];
+                    }
+                    return;
+                }
                 let worst = values.last().filter(|_| values.len() == limit);
                 let mut candidates = Vec::from_iter(
                     new_values.filter(|value| worst.is_none_or(|worst| compare(value, worst).is_lt())),
@@ -98,6 +111,21 @@ impl Accumulator {
         }
     }
 
+    /// For [`AggregateFunction::First`]. `rows` have a sort value and a cell each.
+    fn add_sorted_cells<'a>(&mut self, order: SortOrder, rows: impl Iterator<Item = (&'a Value, &'a Cell)>) {
+        let Self::First(first) = self else { return };
+        let compare = |left: &(&Value, &Cell), right: &(&Value, &Cell)| {
+            compare_with_missing(left.0, right.0, order, false)
+                .then_with(|| left.1.get_values().cmp(right.1.get_values()))
+        };
+        let rows = rows.take_while(|(_, cell)| !is_step_interrupted(cell.estimate_work()));
+        if let Some(best) = rows.min_by(compare)
+            && first.as_deref().is_none_or(|(value, cell)| compare(&best, &(value, cell)).is_lt())
+        {
+            *first = Some(Box::new((best.0.clone(), best.1.clone())));
+        }
+    }
+
     fn merge_state(&mut self, function: AggregateFunction, other: &Self) {
         match (&mut *self, other) {
             (Self::Count(count), Self::Count(other)) => *count += other,
@@ -105,6 +133,9 @@ impl Accumulator {
             (Self::Statistics(statistics), Self::Statistics(other)) => statistics.merge(other),
             (Self::Distinct(sketch), Self::Distinct(other)) => sketch.merge(other),
             (Self::Quantiles(sketch), Self::Quantiles(other)) => sketch.merge(other),
+            (_, Self::First(Some(first))) if let AggregateFunction::First { order, .. } = function => {
+                self.add_sorted_cells(order, [(&first.0, &first.1)].into_iter())
+            }
             (_, Self::Top(values)) => self.add_values(function, values.iter()),
             (_, Self::Values { values, .. }) => self.add_values(function, values.iter()),
             _ => {}
@@ -116,6 +147,9 @@ impl Accumulator {
             Self::Count(_) | Self::IntegerSum(_) => 0,
             Self::Statistics(_) => size_of::<PartialStats>(),
             Self::Top(values) => measure_values(values),
+            Self::First(first) => first.as_deref().map_or(0, |first @ (value, cell)| {
+                size_of_val(first) + value.get_heap_size() + measure_values(cell.get_values())
+            }),
             Self::Distinct(sketch) => sketch.get_heap_size(),
             Self::Quantiles(sketch) => size_of::<QuantileSketch>() + sketch.get_heap_size(),
             Self::Values { byte_count, .. } => *byte_count,
@@ -129,6 +163,7 @@ impl Accumulator {
             Self::IntegerSum(sum) => {
                 return Cell::from_iter(sum.and_then(|sum| create_integer(sum, DataType::Long)));
             }
+            Self::First(first) => return first.as_ref().map_or(Cell::NULL, |first| first.1.clone()),
             Self::Top(values) => return values.iter().cloned().collect(),
             Self::Values { values, .. } => return values.iter().cloned().collect(),
             Self::Statistics(statistics) => match (statistics.finalize(), function) {
@@ -201,22 +236,35 @@ impl Groups {
         grouping.keys.iter().try_for_each(|&(input, output)| batch.expand_column(input, output, true))?;
         let keys = list_key_columns(grouping, batch);
         let key_codes = keys.iter().map(Column::compute_distinct_codes).collect::<Result<Vec<_>>>()?;
-        let get_columns = |slots: [Option<_>; 2]| slots.map(|slot| slot.map(|slot| batch.get_column(slot)));
+        let get_columns = |slots: [Option<_>; 3]| slots.map(|slot| slot.map(|slot| batch.get_column(slot)));
         let inputs = Vec::from_iter(
-            grouping.aggregates.iter().map(|aggregate| get_columns([aggregate.input, aggregate.filter])),
+            grouping.aggregates.iter().map(|aggregate| get_columns(aggregate.list_operands())),
         );
+        let get_weight = batch.create_weight_reader();
         batch.combine_codes(&key_codes)?.visit_partitions(|rows| {
+            check_step(rows.len() * inputs.len())?;
             self.update_group(grouping, read_key(&keys, rows[0]), |index, accumulator| {
-                let [input, filter] = &inputs[index];
+                let ([input, sort_input, filter], function) =
+                    (&inputs[index], grouping.aggregates[index].function);
                 let rows = rows.iter().filter(|&&row| {
                     filter.as_ref().is_none_or(|filter| filter.get_cell(row).get_boolean() == Some(true))
                 });
                 match (input, accumulator) {
-                    (Some(input), accumulator) => accumulator.add_values(
-                        grouping.aggregates[index].function,
-                        rows.flat_map(|&row| input.get_cell(row).get_values()),
-                    ),
-                    (None, Accumulator::Count(count)) => *count += rows.count() as u64,
+                    (input, Accumulator::Count(count)) => {
+                        let count_values =
+                            |row| input.as_ref().map_or(1, |input| input.get_cell(row).get_values().len());
+                        *count += rows.map(|&row| get_weight(row) * count_values(row) as u64).sum::<u64>()
+                    }
+                    (Some(input), accumulator)
+                        if let (AggregateFunction::First { order, .. }, Some(sort_input)) =
+                            (function, sort_input) =>
+                    {
+                        let read_row =
+                            |&row| (sort_input.get_cell(row).get_sort_value(order), input.get_cell(row));
+                        accumulator.add_sorted_cells(order, rows.map(read_row))
+                    }
+                    (Some(input), accumulator) => accumulator
+                        .add_values(function, rows.flat_map(|&row| input.get_cell(row).get_values())),
                     (None, _) => {}
                 }
             })?;

@@ -9,6 +9,7 @@
 pub(crate) mod batch;
 mod cell;
 mod dates;
+pub(crate) mod equivalence;
 pub(crate) mod field;
 mod function;
 mod grouping;
@@ -134,6 +135,18 @@ pub struct Aggregate {
     pub output: Slot,
 }
 
+impl Aggregate {
+    /// The columns that the function reads, then the filter.
+    pub fn list_operands(&self) -> [Option<Slot>; 3] {
+        let sort_input = if let AggregateFunction::First { sort_input, .. } = self.function {
+            Some(sort_input)
+        } else {
+            None
+        };
+        [self.input, sort_input, self.filter]
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AggregateFunction {
     Count,
@@ -146,12 +159,21 @@ pub enum AggregateFunction {
     Average,
     StandardDeviation,
     Percentile(f64),
-    Top { limit: u32, order: SortOrder },
+    Top {
+        limit: u32,
+        order: SortOrder,
+    },
+    /// The input's cell in the first row in this order of `sort_input`, with null last. The least cell wins a tie.
+    First {
+        sort_input: Slot,
+        order: SortOrder,
+    },
 }
 
 /// Stored fields, and the row-local stages that run on them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Scan {
+    /// Ascending by slot.
     pub fields: Vec<InputField>,
     pub stages: Vec<Stage>,
 }

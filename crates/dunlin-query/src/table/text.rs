@@ -4,9 +4,9 @@ use dunlin_core::{Result, format_error, is_step_interrupted};
 
 use super::{Cell, Function};
 use crate::Value;
+use crate::category::create_category;
 
 const MAX_STRING_BYTES: usize = 1 << 20;
-const MAX_CATEGORY_TOKEN_COUNT: usize = 100;
 
 pub(super) fn check_string_length(byte_count: usize) -> Result<()> {
     if byte_count > MAX_STRING_BYTES {
@@ -31,27 +31,6 @@ pub(super) fn join_strings<'a>(
         output = Some(joined);
     }
     Ok(output.map(Value::String))
-}
-
-/// A regular expression of the words of `text`, without the tokens that have a digit, which are taken as variables.
-fn create_category(text: &str) -> Option<String> {
-    let is_separator =
-        |character: char| !character.is_alphanumeric() && !matches!(character, '_' | '-' | '.' | '@');
-    let tokens = text
-        .split(is_separator)
-        .map(|token| token.trim_matches(|character: char| !character.is_alphanumeric()));
-    let mut category = String::with_capacity(2 * text.len().min(128));
-    for token in tokens
-        .filter(|token| !token.is_empty() && !token.bytes().any(|byte| byte.is_ascii_digit()))
-        .take(MAX_CATEGORY_TOKEN_COUNT)
-    {
-        category += if category.is_empty() { ".*?" } else { ".+?" };
-        for character in token.chars() {
-            category.extend(matches!(character, '.' | '@').then_some('\\'));
-            category.push(character);
-        }
-    }
-    (!text.is_empty()).then(|| category + ".*?")
 }
 
 fn slice_characters(text: &str, start: i64, length: i64) -> Option<&str> {

@@ -16,4 +16,5 @@ mod oracle_pipeline;
 mod oracle_query;
 mod oracle_sort;
 mod oracle_values;
+mod patterns;
 mod properties;
