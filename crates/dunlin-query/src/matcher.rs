@@ -80,6 +80,17 @@ impl TermMatcher {
         Self { test: TermTest::Phrase(Box::new(phrase)), ..Self::from_prefix("") }
     }
 
+    /// The terms, if the matcher is a set of them.
+    pub fn get_term_set(&self) -> Option<&HashSet<String>> {
+        if let TermTest::Set(terms) = &self.test { Some(terms) } else { None }
+    }
+
+    /// The token, if the matcher is a phrase of one exact token.
+    pub fn get_single_token(&self) -> Option<&str> {
+        let TermTest::Phrase(phrase) = &self.test else { return None };
+        if let [test] = &phrase.tests[..] { test.get_exact_token() } else { None }
+    }
+
     pub fn from_prefix(prefix: &str) -> Self {
         Self { prefix: prefix.to_owned(), substrings: Vec::new(), test: TermTest::Always }
     }

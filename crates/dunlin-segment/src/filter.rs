@@ -1,5 +1,5 @@
-//! The identifier filter: a Bloom filter per row group over the identifier-like tokens of every string, their
-//! long parts, and client ids.
+//! The identifier filter: a Bloom filter per row group over the identifier-like tokens and words of every string,
+//! long parts of tokens, long numbers, and client ids.
 //!
 //! A hash selects a 32-byte block in proportion to its high bits. Every filter has a multiple of
 //! `MAX_PARTITION_COUNT` blocks, so the segment can cut all filters into equal slices and store slice `i` of
@@ -10,6 +10,7 @@
 use dunlin_core::{ChunkRange, SegmentSummary};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Number;
 use crate::analyzer::{convert_to_lowercase_bytes, has_digit, visit_token_spans};
 use crate::column::PartSketch;
 
@@ -21,6 +22,22 @@ const BITS_PER_HASH: usize = 20;
 const MIN_IDENTIFIER_BYTES: usize = 6;
 /// Shorter parts include fractions of a second, which would add a key for every line.
 const MIN_PART_BYTES: usize = 12;
+const MIN_WORD_BYTES: usize = 4;
+/// Smaller numbers are mostly sizes and durations, whose keys would be as large as their columns.
+const MIN_NUMBER_MAGNITUDE: u64 = 1_000_000;
+/// No field type rounds a smaller magnitude up to `MIN_NUMBER_MAGNITUDE`, since rounding at most doubles a value.
+const SHORT_NUMBER_LIMIT: u64 = MIN_NUMBER_MAGNITUDE / 4;
+
+/// The keys of a group's filter. Each level includes the earlier ones. The discriminants are stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum KeyLevel {
+    #[default]
+    Identifiers = 0,
+    /// From format version 3.
+    Parts = 1,
+    /// From format version 5.
+    WordsAndNumbers = 2,
+}
 
 pub fn hash_client_id(client_id: &str) -> u64 {
     xxh3_64(client_id.as_bytes())
@@ -32,6 +49,54 @@ pub(crate) fn hash_identifier(token: &[u8]) -> Option<u64> {
     (token.len() >= MIN_IDENTIFIER_BYTES).then(|| xxh3_64(token))
 }
 
+/// `token` is lowercased and has no digit.
+#[inline]
+pub(crate) fn hash_word(token: &[u8]) -> Option<u64> {
+    (token.len() >= MIN_WORD_BYTES).then(|| xxh3_64(token))
+}
+
+#[inline]
+fn hash_magnitude(magnitude: u64) -> Option<u64> {
+    (magnitude >= MIN_NUMBER_MAGNITUDE).then(|| xxh3_64(&magnitude.to_le_bytes()))
+}
+
+/// The absolute value of the integer part of `number`, saturated.
+#[inline]
+fn compute_magnitude(number: Number) -> u64 {
+    match number {
+        Number::Integer(integer) => integer.unsigned_abs(),
+        Number::Unsigned(integer) => integer,
+        Number::Float(float) => float.abs() as u64,
+        Number::Boolean(_) => 0,
+    }
+}
+
+/// See [`crate::ColumnInfo::has_only_short_numbers`].
+pub(crate) fn is_short_number(number: Number) -> bool {
+    compute_magnitude(number) < SHORT_NUMBER_LIMIT
+}
+
+#[inline]
+pub(crate) fn hash_number(number: Number) -> Option<u64> {
+    hash_magnitude(compute_magnitude(number))
+}
+
+/// Removes most repetitions from `hashes[start..]`, since a filter's size follows its number of hashes.
+pub(crate) fn remove_repeated_hashes(hashes: &mut Vec<u64>, start: usize) {
+    let slot_count = (2 * (hashes.len() - start)).next_power_of_two().min(1 << 14);
+    // A direct-mapped cache of indexes in `hashes`, each of a hash that was kept.
+    let (mut kept_indexes, mut end) = (vec![u32::MAX; slot_count], start);
+    for index in start..hashes.len() {
+        let hash = hashes[index];
+        let kept_index = &mut kept_indexes[hash as usize & (slot_count - 1)];
+        if hashes.get(*kept_index as usize) != Some(&hash) {
+            (hashes[end], *kept_index) = (hash, end as u32);
+            end += 1;
+        }
+    }
+    hashes.truncate(end);
+}
+
 /// The key of `part`, if it is a part (see [`PartSketch`]) that a filter holds for the tokens that contain it.
 #[inline]
 pub(crate) fn hash_part(part: &[u8]) -> Option<u64> {
@@ -39,14 +104,13 @@ pub(crate) fn hash_part(part: &[u8]) -> Option<u64> {
         .then(|| xxh3_64(part))
 }
 
-/// Appends the hashes of the identifier-like tokens of `text`.
+/// Appends the hashes of the identifier-like tokens and the words of `text`.
 #[inline]
-pub(crate) fn append_identifier_hashes(text: &[u8], hashes: &mut Vec<u64>) {
+pub(crate) fn append_token_hashes(text: &[u8], hashes: &mut Vec<u64>) {
     let mut buffer = String::new();
     visit_token_spans(text, |span, has_digit| {
-        if has_digit {
-            hashes.extend(hash_identifier(convert_to_lowercase_bytes(&text[span], &mut buffer)));
-        }
+        let token = convert_to_lowercase_bytes(&text[span], &mut buffer);
+        hashes.extend(if has_digit { hash_identifier(token) } else { hash_word(token) });
     });
 }
 
@@ -105,7 +169,7 @@ pub(crate) fn get_filter_chunk(summary: &SegmentSummary, partition: usize) -> Ch
     ChunkRange { offset: summary.footer.offset.saturating_sub(distance), length: summary.filter_chunk_length }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct ProbeKey {
     pub hash: u64,
     /// Present if the token may also match inside a longer one.
@@ -114,10 +178,14 @@ pub(crate) struct ProbeKey {
     pub is_part: bool,
 }
 
-/// The identifier-like tokens (6 bytes or more, with a digit) of a value that a query requires.
-#[derive(Clone, Debug, Default)]
+/// The keys of a value that a query requires: its identifier-like tokens (6 bytes or more, with a digit), or else
+/// its words, or a long number.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct FilterProbe {
     keys: Vec<ProbeKey>,
+    /// A filter of a lower level lacks the keys.
+    pub(crate) key_level: KeyLevel,
+    has_only_words: bool,
     pub(crate) is_client_id: bool,
     /// The tokens are those of a fragment, so a value with a split word may match without having them.
     pub(crate) has_fragment: bool,
@@ -139,7 +207,6 @@ impl FilterProbe {
     pub fn from_tokens<'a>(tokens: impl IntoIterator<Item = (&'a str, bool)>) -> Self {
         let mut tokens: Vec<_> = tokens.into_iter().collect();
         let has_fragment = tokens.iter().any(|&(_, is_fragment)| is_fragment);
-        tokens.retain(|(token, _)| has_digit(token.as_bytes()));
         tokens.sort_by_key(|&(token, is_fragment)| (is_fragment, std::cmp::Reverse(token.len())));
         let create_key = |(token, is_fragment): (&str, bool)| {
             Some(ProbeKey {
@@ -148,17 +215,38 @@ impl FilterProbe {
                 is_part: is_fragment && hash_part(token.as_bytes()).is_some(),
             })
         };
-        let keys = tokens.into_iter().filter_map(create_key).take(Self::MAX_HASH_COUNT).collect();
-        Self { keys, is_client_id: false, has_fragment }
+        let (identifiers, words): (Vec<_>, Vec<_>) =
+            tokens.into_iter().partition(|(token, _)| has_digit(token.as_bytes()));
+        let keys: Vec<_> =
+            identifiers.into_iter().filter_map(create_key).take(Self::MAX_HASH_COUNT).collect();
+        if !keys.is_empty() {
+            return Self { keys, has_fragment, ..Self::default() };
+        }
+        // Part sketches omit the tokens without a digit, so a fragment may be inside any of them.
+        let whole_words = words.into_iter().filter(|&(_, is_fragment)| !is_fragment);
+        let hashes = whole_words.filter_map(|(word, _)| hash_word(word.as_bytes()));
+        Self { has_only_words: true, has_fragment, ..Self::from_hashes(hashes, KeyLevel::WordsAndNumbers) }
+    }
+
+    fn from_hashes(hashes: impl IntoIterator<Item = u64>, key_level: KeyLevel) -> Self {
+        let keys = hashes.into_iter().map(|hash| ProbeKey { hash, fragment: None, is_part: false });
+        Self { keys: keys.take(Self::MAX_HASH_COUNT).collect(), key_level, ..Self::default() }
+    }
+
+    /// For rows with a JSON number, in any field, whose integer part has the absolute value `magnitude`.
+    /// `None` if filters omit such numbers.
+    pub fn from_magnitude(magnitude: u64) -> Option<Self> {
+        Some(Self::from_hashes([hash_magnitude(magnitude)?], KeyLevel::WordsAndNumbers))
     }
 
     /// For rows with this client id.
     pub fn from_client_id(client_id: &str) -> Self {
-        Self {
-            keys: vec![ProbeKey { hash: hash_client_id(client_id), fragment: None, is_part: false }],
-            is_client_id: true,
-            has_fragment: false,
-        }
+        Self { is_client_id: true, ..Self::from_hashes([hash_client_id(client_id)], KeyLevel::Identifiers) }
+    }
+
+    /// Whether the probe has a key other than a word, which few rows are likely to have.
+    pub fn has_identifier(&self) -> bool {
+        !self.is_empty() && !self.has_only_words
     }
 
     /// True if the probe rules nothing out.

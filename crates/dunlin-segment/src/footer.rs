@@ -11,13 +11,14 @@ use dunlin_core::{ChunkRange, Result, SegmentSummary, TimeRange, format_error};
 use crate::ValueType;
 use crate::chunk::CHECKSUM_BYTES;
 use crate::column::PartSketch;
-use crate::filter::MAX_PARTITION_COUNT;
+use crate::filter::{KeyLevel, MAX_PARTITION_COUNT};
 use crate::section::{VarintReader, report_malformed, write_varint};
 
 const MAGIC: [u8; 4] = *b"DLSG";
-const FORMAT_VERSION: u16 = 4;
-/// A flag in a column's type code.
+const FORMAT_VERSION: u16 = 5;
+/// Flags in a column's type code.
 const HAS_ONLY_DATES: u32 = 8;
+const HAS_ONLY_SHORT_NUMBERS: u32 = 16;
 /// A path omits the prefix that it shares with the preceding path, but stores at least one byte in this many. The
 /// footer's length therefore bounds its decoded size.
 const MAX_PATH_EXPANSION: usize = 32;
@@ -67,8 +68,7 @@ pub(crate) struct GroupStatistics {
     /// An estimate once the group has been merged. It only guides the size of merged groups.
     pub source_bytes: u64,
     pub client_id_count: u32,
-    /// Whether the identifier filter has the long parts of tokens. One that was built before format version 3 lacks them.
-    pub has_part_keys: bool,
+    pub key_level: KeyLevel,
 }
 
 impl GroupStatistics {
@@ -96,6 +96,7 @@ pub(crate) struct ColumnName {
     pub path: Range<usize>,
     pub value_type: ValueType,
     pub has_only_dates: bool,
+    pub has_only_short_numbers: bool,
 }
 
 #[derive(Debug, Default)]
@@ -216,13 +217,14 @@ impl Footer {
             write_varint(output, (path.len() - prefix_length) as u64);
             output.extend_from_slice(&path[prefix_length..]);
             previous_path = path;
-            output
-                .push(column.value_type as u8 | if column.has_only_dates { HAS_ONLY_DATES as u8 } else { 0 });
+            let date_flag = if column.has_only_dates { HAS_ONLY_DATES } else { 0 };
+            let number_flag = if column.has_only_short_numbers { HAS_ONLY_SHORT_NUMBERS } else { 0 };
+            output.push(column.value_type as u8 | (date_flag | number_flag) as u8);
         }
         write_varint(output, self.groups.len() as u64);
         write_varint(output, self.column_locations.len() as u64);
         for group in &self.groups {
-            let GroupStatistics { row_count, time_range, source_bytes, client_id_count, has_part_keys } =
+            let GroupStatistics { row_count, time_range, source_bytes, client_id_count, key_level } =
                 group.statistics;
             let (duration, filter_length) =
                 (time_range.end.abs_diff(time_range.start), group.filter_slice.len() as u64);
@@ -232,7 +234,7 @@ impl Footer {
                 duration,
                 source_bytes,
                 client_id_count.into(),
-                has_part_keys.into(),
+                key_level as u64,
                 filter_length,
             ] {
                 write_varint(output, value);
@@ -351,10 +353,16 @@ impl Footer {
             }
             let type_code = reader.read_u32()?;
             let value_type = *ValueType::ALL
-                .get((type_code & !HAS_ONLY_DATES) as usize)
+                .get((type_code & !(HAS_ONLY_DATES | HAS_ONLY_SHORT_NUMBERS)) as usize)
                 .ok_or_else(|| report_malformed("value type"))?;
             let has_only_dates = type_code & HAS_ONLY_DATES != 0;
-            self.columns.push(ColumnName { path: path.clone(), value_type, has_only_dates });
+            let has_only_short_numbers = type_code & HAS_ONLY_SHORT_NUMBERS != 0;
+            self.columns.push(ColumnName {
+                path: path.clone(),
+                value_type,
+                has_only_dates,
+                has_only_short_numbers,
+            });
         }
         self.paths = String::from_utf8(paths).map_err(|_| create_error())?;
         Ok(())
@@ -374,7 +382,12 @@ impl Footer {
             time_range,
             source_bytes,
             client_id_count: reader.read_u32()?.min(row_count),
-            has_part_keys: version >= 3 && reader.read_u32()? != 0,
+            key_level: match if version >= 3 { reader.read_u32()? } else { 0 } {
+                0 => KeyLevel::Identifiers,
+                1 => KeyLevel::Parts,
+                2 => KeyLevel::WordsAndNumbers,
+                _ => return Err(report_malformed("filter key level")),
+            },
         };
         let (first_row, filter_start, previous_end) =
             self.groups.last().map_or((0, 0, i64::MIN), |previous| {

@@ -19,7 +19,7 @@ pub use self::number_texts::NumberTexts;
 pub(crate) use self::row_group::Column;
 pub use self::row_group::RowGroup;
 use crate::document::TIMESTAMP_FIELD;
-use crate::filter::{find_block, get_filter_chunk, may_contain};
+use crate::filter::{KeyLevel, find_block, get_filter_chunk, may_contain};
 use crate::footer::{Footer, SystemSection};
 use crate::kernels::prefetch_elements;
 use crate::packed::{find_partition_point, find_partition_point_near};
@@ -40,6 +40,8 @@ pub struct ColumnInfo<'a> {
     /// Every value is a string that starts with a full date and that [`crate::parse_timestamp`] accepts. Rows
     /// that a merge has dropped may still count.
     pub has_only_dates: bool,
+    /// True only if no value equals a number that has a [`FilterProbe`], however a field type rounds it.
+    pub has_only_short_numbers: bool,
 }
 
 /// The parsed footer. Rows are numbered within the segment, deleted ones included.
@@ -106,6 +108,7 @@ impl SegmentReader {
             path: self.footer.get_path(name),
             value_type: name.value_type,
             has_only_dates: name.has_only_dates,
+            has_only_short_numbers: name.has_only_short_numbers,
         }
     }
 
@@ -234,7 +237,7 @@ impl SegmentReader {
             });
             let may_be_inside_token = |index: u32, fragment| {
                 let group = self.get_group(index as usize, source);
-                !(key.is_part && group.get_statistics().has_part_keys)
+                !(key.is_part && group.get_statistics().key_level >= KeyLevel::Parts)
                     && columns.iter().any(|&column| group.may_contain_fragment(column, fragment))
             };
             let may_be_split = |index: u32| {
@@ -243,6 +246,7 @@ impl SegmentReader {
             };
             candidates.retain(|index| {
                 find_group_block(index).is_some_and(|block| may_contain(block, key.hash))
+                    || self.footer.groups[index as usize].statistics.key_level < probe.key_level
                     || probe.has_fragment && !self.footer.lacks_split_fragments && may_be_split(index)
                     || key.fragment.as_ref().is_some_and(|fragment| may_be_inside_token(index, fragment))
             });

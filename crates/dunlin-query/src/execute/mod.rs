@@ -89,7 +89,8 @@ pub struct ReadStrategy {
     /// Postings are used only if they are in memory. That saves up to 2 bytes per row and column, and a warm search
     /// without them takes up to 1.7 times the CPU.
     pub skips_missing_postings: bool,
-    /// Another node fetches the hits, so a look-up of identifiers does not read their chunks.
+    /// Another node fetches the hits, so a look-up of identifiers does not read their chunks. The segment is
+    /// recent and its columns are likely cached, so a search for words waits for no filter chunk.
     pub is_fetched_elsewhere: bool,
 }
 
@@ -246,10 +247,16 @@ impl SearchPlan {
                 segment,
                 chunks,
                 id_rows: reader.id_rows,
-                uses_probes,
+                probes: &self.probes,
+                loads_word_chunks: !reader.context.read_strategy.is_fetched_elsewhere,
                 missing: MissingChunks::default(),
             };
-            candidate_groups = Some(pruner.find_groups(&self.root, LeafScope::AnyPath)?);
+            let groups = pruner.find_groups(&self.root, LeafScope::AnyPath)?;
+            // Words that most groups have are searched as a scan, which prefetches and may stop early.
+            let is_lookup = !self.id_lists.is_empty()
+                || self.probes.iter().any(|probe| probe.has_identifier())
+                || groups.count_ones() * 2 <= groups.len();
+            candidate_groups = is_lookup.then_some(groups);
             pruner.missing.into_result()?;
         }
         let prefetches_hits = !reader.context.read_strategy.is_fetched_elsewhere

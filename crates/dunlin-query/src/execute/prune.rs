@@ -1,7 +1,10 @@
 //! Rules out row groups without reading their columns: by identifier filters, ids and absent columns.
 
 use dunlin_core::{DocumentId, GeneratedId, Result, TimeRange};
-use dunlin_segment::{Bitmap, ChunkSource, ColumnInfo, MissingChunks, ReadResult, SegmentReader, ValueType};
+use dunlin_segment::{
+    Bitmap, ChunkSource, ColumnInfo, FilterProbe, MissingChunks, ReadError, ReadResult, SegmentReader,
+    ValueType,
+};
 
 use super::SegmentContext;
 use super::evaluate::visit_selected_fields;
@@ -60,7 +63,10 @@ pub(crate) struct GroupPruner<'a> {
     pub segment: &'a SegmentReader,
     pub chunks: &'a dyn ChunkSource,
     pub id_rows: &'a [Vec<u32>],
-    pub uses_probes: bool,
+    /// The probes that may be used.
+    pub probes: &'a [FilterProbe],
+    /// Otherwise a probe of words is used only if its filter chunks are in memory.
+    pub loads_word_chunks: bool,
     pub missing: MissingChunks,
 }
 
@@ -158,16 +164,39 @@ impl<'a> GroupPruner<'a> {
             }
             _ => reads_others = true,
         }
-        Ok(match leaf.get_probe() {
-            _ if !reads_strings && !reads_others => Bitmap::new_empty(group_count),
-            Some(probe) if self.uses_probes && !reads_others => {
-                self.missing
-                    .record(self.segment.find_candidate_groups_in(self.chunks, probe, || {
-                        self.list_leaf_columns(leaf, scope)
-                    }))?
-                    .unwrap_or_else(|| Bitmap::new_full(group_count))
-            }
-            _ => Bitmap::new_full(group_count),
-        })
+        let mut groups = Bitmap::new_empty(group_count);
+        if !reads_strings && !reads_others {
+            return Ok(groups);
+        }
+        let text_probe = leaf.get_probe().filter(|probe| reads_strings && self.probes.contains(probe));
+        let reads_columns = matches!(scope, LeafScope::One(Source::Columns(_)) | LeafScope::Pattern(_));
+        let number_probes = (reads_others && reads_columns).then(|| leaf.create_number_probes()).flatten();
+        let number_probes =
+            number_probes.filter(|numbers| numbers.probes.iter().all(|probe| self.probes.contains(probe)));
+        if number_probes.is_none() && (reads_others || text_probe.is_none()) {
+            return Ok(Bitmap::new_full(group_count));
+        }
+        for probe in text_probe.into_iter().chain(number_probes.iter().flat_map(|numbers| &numbers.probes)) {
+            let list_columns = || self.list_leaf_columns(leaf, scope);
+            let candidates = match self.segment.find_candidate_groups_in(self.chunks, probe, list_columns) {
+                Err(ReadError::NeedChunks(_)) if !probe.has_identifier() && !self.loads_word_chunks => None,
+                result => self.missing.record(result)?,
+            };
+            groups.union_with(&candidates.unwrap_or_else(|| Bitmap::new_full(group_count)));
+        }
+        if let Some(numbers) = number_probes
+            && (!numbers.covers_all_numbers() || reads_strings && text_probe.is_none())
+        {
+            let mut columns = self.list_leaf_columns(leaf, scope);
+            columns.retain(|&column| {
+                let has_text_probe = column.value_type == ValueType::String && text_probe.is_some();
+                leaf.reads_type(column.value_type) && !has_text_probe && !numbers.covers_column(column)
+            });
+            groups.union_with(&Bitmap::from_predicate(group_count, |index| {
+                let group = self.segment.get_group(index as usize, self.chunks);
+                columns.iter().any(|column| group.has_column(column.id))
+            }));
+        }
+        Ok(groups)
     }
 }

@@ -115,7 +115,11 @@ impl Node {
     /// Whether every matching row has an identifier that the identifier filter can rule out.
     pub(super) fn requires_identifier(&self) -> bool {
         match self {
-            Self::Leaf(leaf) => leaf.get_probe().is_some() || leaf.reads_only_other_types(),
+            Self::Leaf(leaf) => {
+                leaf.get_probe().is_some_and(|probe| probe.has_identifier())
+                    || leaf.create_number_probes().is_some()
+                    || leaf.reads_only_other_types()
+            }
             Self::Fields { selectors, .. } => {
                 selectors.iter().flat_map(|selector| selector.list_nodes()).all(Self::requires_identifier)
             }

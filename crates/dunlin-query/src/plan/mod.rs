@@ -9,6 +9,7 @@ pub(crate) mod inferred;
 pub(crate) mod node;
 pub(crate) mod pattern;
 pub(crate) mod predicate;
+mod probes;
 mod query;
 mod ranking;
 pub(crate) mod table;
@@ -33,9 +34,6 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::*;
 
-/// A query with more identifiers than this reads no filter chunks, which would cost more than they save.
-const MAX_PROBE_COUNT: usize = 64;
-
 /// Immutable, and valid for every index with the schema that it was compiled against.
 pub struct SearchPlan {
     automaton_bytes: usize,
@@ -45,7 +43,7 @@ pub struct SearchPlan {
     pub(crate) root: Node,
     pub(crate) post_filter: Option<Node>,
     pub(crate) id_lists: Vec<Vec<String>>,
-    /// The identifiers in `root`. Empty if they are not used to skip row groups.
+    /// The identifiers and words in `root`. Empty if they are not used to skip row groups.
     pub(crate) probes: Vec<FilterProbe>,
     pub(crate) scoring: Scoring,
     /// No score exceeds it.
@@ -213,11 +211,7 @@ impl SearchPlan {
         let uses_bm25 = request.uses_scores() && request.query.uses_bm25();
         compiler.constant_score =
             if request.uses_scores() { root.find_constant_score(uses_bm25) } else { Some(0.0) };
-        let mut probes = Vec::new();
-        root.visit_positive_leaves(&mut |leaf| probes.extend(leaf.get_probe().cloned()));
-        if probes.len() > MAX_PROBE_COUNT || request.kind != RequestKind::Search {
-            probes.clear();
-        }
+        let probes = if request.kind == RequestKind::Search { root.list_probes() } else { Vec::new() };
         let post_filter =
             request.post_filter.as_ref().map(|query| compiler.compile_query(query)).transpose()?;
         let hits = compiler.compile_request_hits(&request)?;
@@ -233,7 +227,9 @@ impl SearchPlan {
         let encoded = postcard::to_stdvec(&request)
             .map_err(|error| format_error!(Internal, "cannot encode a request: {error}"))?;
         compiler.resolver.hasher.update(&encoded);
-        let is_identifier_lookup = !probes.is_empty() && term_lists.is_empty() && root.requires_identifier();
+        let is_identifier_lookup = probes.iter().any(FilterProbe::has_identifier)
+            && term_lists.is_empty()
+            && root.requires_identifier();
         let mut max_score = f32::INFINITY;
         if let (Some(statistics), None, true) = (&request.statistics, compiler.constant_score, uses_bm25) {
             root.remove_unmatched_fields(statistics);

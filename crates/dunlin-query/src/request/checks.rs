@@ -165,7 +165,7 @@ impl Query {
         let mut predicates = Vec::new();
         self.collect_scored_predicates(&mut predicates);
         let is_identifier =
-            |text: &str| !text.contains(char::is_whitespace) && !FilterProbe::from_text(text).is_empty();
+            |text: &str| !text.contains(char::is_whitespace) && FilterProbe::from_text(text).has_identifier();
         match predicates[..] {
             [] => false,
             [Predicate::Term { value, .. } | Predicate::Phrase { value, .. }] => !is_identifier(&value.text),

@@ -62,7 +62,7 @@ fn open_fixture() -> Segment {
     open_segment(FIXTURE_PATH)
 }
 
-fn open_segment(path: &str) -> Segment {
+pub fn open_segment(path: &str) -> Segment {
     let (summary, bytes): (SegmentSummary, Vec<u8>) = decode_message(&std::fs::read(path).unwrap()).unwrap();
     let built = BuiltSegment { summary, bytes: bytes.into() };
     Segment {

@@ -4,6 +4,7 @@ mod column_indexes;
 mod cost;
 mod examples;
 mod field_kinds;
+mod filter_keys;
 mod fragments;
 mod generate_aggregation;
 mod generate_data;

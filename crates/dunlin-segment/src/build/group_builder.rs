@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::analyzer::convert_to_str;
 use crate::column::{ColumnBuilder, EncodeOptions, PartSketch, StringColumn, write_integers};
-use crate::filter::{build_filter, hash_part};
+use crate::filter::{KeyLevel, build_filter, hash_part};
 use crate::footer::{COLUMN_SECTION_COUNT, GroupStatistics, SYSTEM_SECTION_COUNT};
 use crate::interner::{Interner, StringList};
 use crate::section::{Section, SectionWriter};
@@ -29,6 +29,7 @@ pub(super) struct EncodedColumn {
     pub path: u32,
     pub value_type: ValueType,
     pub has_only_dates: bool,
+    pub has_only_short_numbers: bool,
     pub sections: [Range<usize>; COLUMN_SECTION_COUNT],
     /// Meaningful for a string column of a segment with an identifier filter.
     pub part_sketch: PartSketch,
@@ -173,10 +174,13 @@ impl GroupBuilder {
                 } else {
                     PartSketch::default()
                 };
+                let has_only_short_numbers =
+                    has_filter && value_type != ValueType::String && column.append_number_hashes(&mut hashes);
                 encoded_columns.push(EncodedColumn {
                     path,
                     value_type,
                     has_only_dates,
+                    has_only_short_numbers,
                     sections,
                     part_sketch,
                 });
@@ -214,7 +218,7 @@ impl GroupBuilder {
                 time_range,
                 source_bytes,
                 client_id_count,
-                has_part_keys: true,
+                key_level: KeyLevel::WordsAndNumbers,
             },
             min_sequence: sequence_numbers.clone().min().unwrap_or_default(),
             max_sequence: sequence_numbers.max().unwrap_or_default(),

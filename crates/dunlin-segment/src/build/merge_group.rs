@@ -53,6 +53,7 @@ pub(super) fn copy_group(group: &RowGroup<'_>) -> Result<EncodedGroup> {
             path,
             value_type: info.value_type,
             has_only_dates: info.has_only_dates,
+            has_only_short_numbers: info.has_only_short_numbers,
             sections,
             part_sketch: group.compute_part_sketch(path as usize)?,
         });

@@ -38,6 +38,7 @@ pub(super) struct SegmentWriter {
     column_keys: Interner,
     /// By id in `column_keys`.
     has_only_dates: Vec<bool>,
+    has_only_short_numbers: Vec<bool>,
     stripe: Vec<EncodedGroup>,
     filters: Vec<Vec<u8>>,
 }
@@ -65,6 +66,7 @@ impl SegmentWriter {
             footer: Footer::default(),
             column_keys: Interner::create_for_keys(),
             has_only_dates: Vec::with_capacity(32),
+            has_only_short_numbers: Vec::with_capacity(32),
             stripe: Vec::new(),
             filters: Vec::new(),
         }
@@ -98,6 +100,8 @@ impl SegmentWriter {
             let id = self.column_keys.intern(&key);
             self.has_only_dates.resize(self.column_keys.len() as usize, true);
             self.has_only_dates[id as usize] &= column.has_only_dates;
+            self.has_only_short_numbers.resize(self.column_keys.len() as usize, true);
+            self.has_only_short_numbers[id as usize] &= column.has_only_short_numbers;
             ColumnLocation { column: id, sections: Default::default() }
         }));
         self.footer.groups.push(GroupEntry {
@@ -252,6 +256,7 @@ impl SegmentWriter {
                 path: start..footer.paths.len(),
                 value_type: ValueType::ALL[usize::from(value_type)],
                 has_only_dates: self.has_only_dates[id as usize],
+                has_only_short_numbers: self.has_only_short_numbers[id as usize],
             }
         }));
         let column_ids = crate::interner::invert_permutation(&order);

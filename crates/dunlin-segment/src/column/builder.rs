@@ -10,7 +10,7 @@ use super::postings::write_postings;
 use super::strings::{Entries, HEX, ORDERED_DATES, PLAIN, TEXT, TEXT_PER_VALUE};
 use super::text_builder::TextBuilder;
 use super::value_index::write_value_index;
-use crate::filter::append_identifier_hashes;
+use crate::filter::{append_token_hashes, hash_number, is_short_number, remove_repeated_hashes};
 use crate::footer::COLUMN_SECTION_COUNT;
 use crate::interner::{BATCH_LENGTH, Interner, StringList, invert_permutation, translate_ids};
 use crate::section::{SectionWriter, WrittenArray};
@@ -87,6 +87,20 @@ impl ColumnBuilder {
     pub fn has_only_dates(&self) -> bool {
         let is_date = |string| parse_full_date(string).is_some() && !crate::has_day_suffix(string);
         self.entries.len() > 0 && self.get_distinct_strings().all(is_date)
+    }
+
+    /// Appends the filter keys of a column of numbers to `hashes`. Returns whether it has only short numbers.
+    pub fn append_number_hashes(&self, hashes: &mut Vec<u64>) -> bool {
+        let decode_bits = |bits| Number::from_ordered_bits(self.value_type, bits);
+        let (min, max) =
+            self.values.iter().fold((u64::MAX, 0), |(min, max), &bits| (min.min(bits), max.max(bits)));
+        if is_short_number(decode_bits(min)) && is_short_number(decode_bits(max)) {
+            return true;
+        }
+        let start = hashes.len();
+        hashes.extend(self.values.iter().filter_map(|&bits| hash_number(decode_bits(bits))));
+        remove_repeated_hashes(hashes, start);
+        false
     }
 
     /// The row of each value.
@@ -230,7 +244,11 @@ impl ColumnBuilder {
             return end_column(sections, ordinals.unwrap_or(template_ids), output);
         }
         if let Some(hashes) = options.identifier_hashes {
-            strings.iter().for_each(|string| append_identifier_hashes(string, hashes));
+            let start = hashes.len();
+            strings.iter().for_each(|string| append_token_hashes(string, hashes));
+            if hex_layout.is_none() {
+                remove_repeated_hashes(hashes, start);
+            }
         }
         let order = strings.sort_ids();
         let ordinals = invert_permutation(&order);

@@ -50,6 +50,17 @@ impl Number {
         }
     }
 
+    /// The inverse of [`Self::to_ordered_bits`].
+    #[inline]
+    pub(crate) fn from_ordered_bits(value_type: ValueType, bits: u64) -> Self {
+        match value_type {
+            ValueType::Unsigned => Self::Unsigned(bits),
+            ValueType::Float => Self::Float(convert_to_float(bits)),
+            ValueType::Boolean => Self::Boolean(bits != SIGN_BIT),
+            ValueType::Integer | ValueType::String => Self::Integer((bits ^ SIGN_BIT) as i64),
+        }
+    }
+
     /// An integer with the same order as the numbers of this type.
     #[inline]
     pub(crate) fn to_ordered_bits(self) -> u64 {

@@ -94,7 +94,7 @@ impl StringColumn<'_> {
 }
 
 /// Pairs of a class and a unit count, ascending by class.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct PartSketch(pub Box<[[u8; 2]]>);
 
 impl PartSketch {

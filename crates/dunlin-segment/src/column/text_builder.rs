@@ -6,7 +6,7 @@ use super::text::TextEntries;
 use crate::analyzer::{
     MAX_TOKEN_CHARACTERS, convert_to_lowercase_bytes, is_lowercase_ascii, visit_token_spans,
 };
-use crate::filter::hash_identifier;
+use crate::filter::{hash_identifier, hash_word};
 use crate::interner::{BATCH_LENGTH, Interner, StringList, invert_permutation, translate_ids};
 use crate::packed::append_range;
 use crate::section::{SectionWriter, WrittenArray};
@@ -114,7 +114,8 @@ impl Templates {
         }
     }
 
-    fn encode(&self, template_order: &[u32], output: &mut SectionWriter) {
+    /// Appends the filter keys of the words to `hashes`.
+    fn encode(&self, template_order: &[u32], hashes: Option<&mut Vec<u64>>, output: &mut SectionWriter) {
         let (mut sort_keys, mut buffer) = (StringList::default(), String::new());
         let mut kind_counts = [0; 3];
         for (kind, separator_length, bytes) in (0..self.pieces.len()).map(|piece| self.get_piece(piece)) {
@@ -126,6 +127,12 @@ impl Templates {
             sort_keys.end_string();
         }
         let order = sort_keys.sort_ids();
+        if let Some(hashes) = hashes {
+            let words = order[..kind_counts[PieceKind::Word as usize]].iter();
+            let word_hashes = words.filter_map(|&piece| hash_word(&sort_keys.get(piece)[1..]));
+            let mut previous_hash = None;
+            hashes.extend(word_hashes.filter(|&hash| previous_hash.replace(hash) != Some(hash)));
+        }
         let piece_ids = invert_permutation(&order);
         output.write_varint(kind_counts[PieceKind::Placeholder as usize] as u64);
         let separator_lengths = order[..kind_counts[PieceKind::Word as usize]]
@@ -242,7 +249,7 @@ impl TextBuilder {
         &mut self,
         values: &[u64],
         is_per_value: bool,
-        identifier_hashes: Option<&mut Vec<u64>>,
+        mut identifier_hashes: Option<&mut Vec<u64>>,
         output: &mut SectionWriter,
     ) -> ([Range<usize>; 2], WrittenArray) {
         self.flush_variables();
@@ -258,7 +265,7 @@ impl TextBuilder {
             self.templates.token_counts.len() - 1,
             entries.clone().map(|entry| stored_templates[self.entries[entry].0 as usize]),
         );
-        self.templates.encode(&template_order, output);
+        self.templates.encode(&template_order, identifier_hashes.as_deref_mut(), output);
         let main_section = output.end_section();
         if self.variable_ids.is_empty() {
             return ([main_section, 0..0], template_ids);

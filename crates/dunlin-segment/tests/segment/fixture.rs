@@ -8,7 +8,7 @@ use dunlin_segment::{BuiltSegment, GroupLimits, MergeInput, Number, merge_segmen
 use crate::generator::{Document, Value, build_documents, make_segment_id};
 use crate::oracle::check_segment;
 
-const NEWEST_VERSION: u16 = 4;
+const NEWEST_VERSION: u16 = 5;
 
 fn format_fixture_path(version: u16) -> String {
     format!("{}/tests/fixtures/segment-v{version}.bin", env!("CARGO_MANIFEST_DIR"))
