@@ -1,0 +1,14 @@
+# Words and long numbers in the identifier filter
+
+A numeric id scanned every row, and a rare word read 25 bytes per row cold ([baseline](scale-baseline.md)). Segment format 5 adds both kinds of key.
+Its gain, stored bytes and ingest CPU are not measured yet.
+
+| Decision | Reason |
+|---|---|
+| Words from 4 bytes, probed only if a clause has no identifier | Each probe may cost a request. |
+| A recent segment's search waits for no filter chunk for a word | Its columns are likely cached. |
+| No probe for a fragment without a digit | Part sketches omit such tokens. |
+| Numbers from 1,000,000, by the magnitude of the integer part | A key costs 2.5 bytes, about as much as a smaller number's column. A `long` field truncates stored floats. |
+| A column flag (16) for magnitudes below 250,000 | A `float` field matches rounded values, so one such field would keep every group in a search of all fields. |
+| A group stays a candidate if the numeric field has strings in it | A string can spell a number in many ways. |
+| A key level per group, in place of the flag for parts | A merge copies an older group with its filter. |
