@@ -32,9 +32,9 @@ fn newer_format_version_is_refused() {
     let segment = build_documents(1, &[], LIMITS);
     let mut bytes = segment.bytes.to_vec();
     let version_offset = bytes.len() - 10;
-    bytes[version_offset] = 5;
+    bytes[version_offset] = 6;
     let error = SegmentReader::open(&segment.summary, bytes.into()).unwrap_err();
-    assert_eq!(error.message, "segment 3-9-1 has format version 5, but this release reads versions 1 to 4");
+    assert_eq!(error.message, "segment 3-9-1 has format version 6, but this release reads versions 1 to 5");
 }
 
 fn read_columns(reader: &SegmentReader, group: &RowGroup<'_>) -> ReadResult<()> {
