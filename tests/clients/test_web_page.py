@@ -544,7 +544,7 @@ def test_page_and_terminal_explain_an_empty_result(
 ) -> None:
     sign_in(page, f"{secured.url}/_ui#index=shop-web&{TIME_RANGE}&q={quote(query)}")
     expect_line_count(page, 0)
-    command = [DUNLIN_BINARY, "search", "--url", secured.url, "--index", "shop-web", query]
+    command = [str(DUNLIN_BINARY), "search", "--url", secured.url, "--index", "shop-web", query]
     environment = {"DUNLIN_CLUSTER_SECRET": SECRET}
     result = subprocess.run(command, env=environment, capture_output=True, text=True, check=True)
     for text in [page.locator("#hints").inner_text(), result.stderr.removesuffix("0 of 0 matching lines\n")]:
