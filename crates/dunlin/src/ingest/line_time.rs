@@ -12,6 +12,7 @@ use jiff::fmt::temporal::Pieces;
 use jiff::tz::{Offset, TimeZone};
 use jiff::{SignedDuration, Timestamp};
 
+use super::line_format::{ISO_8601_FORMAT, KLOG_FORMAT, LineFormat, TIME_FORMATS};
 use super::time_suffix::{read_fraction, read_time_suffix};
 
 /// The JSON and logfmt keys of a line's time, by priority.
@@ -36,30 +37,8 @@ pub const TIME_FIELDS: [&str; 19] = [
     "t.$date",
     "t",
 ];
-/// A fraction, `AM` or `PM`, a zone and a missing year may follow each. A space matches any amount of whitespace.
-const TIME_FORMATS: [&str; 16] = [
-    ISO_8601_FORMAT,
-    "%Y-%m-%d %H:%M:%S",
-    "%b %d %H:%M:%S",        // Syslog, journalctl
-    "%d/%b/%Y:%H:%M:%S",     // Access logs
-    "%Y/%m/%d %H:%M:%S",     // nginx's error log, Go
-    "%a %b %d %H:%M:%S",     // Apache's error log
-    "%a %Y-%m-%d %H:%M:%S",  // journalctl -o short-full
-    "%b %d %Y %H:%M:%S",     // Syslog with a year
-    "%d/%b/%Y %H:%M:%S",     // Django
-    "%d-%b-%Y %H:%M:%S",     // Tomcat, PHP
-    "%d %b %Y %H:%M:%S",     // Redis
-    "%Y.%m.%d %H:%M:%S",     // ClickHouse
-    "%a, %d %b %Y %H:%M:%S", // RFC 2822
-    "%b %d, %Y %H:%M:%S",    // java.util.logging
-    "%b %d, %Y @ %H:%M:%S",  // Kibana's CSV export
-    "%a %d %b %Y %H:%M:%S",  // `date` in some locales
-];
 /// Other spellings of a UTC time that a server reads: ISO 8601's basic format, and that of access logs.
 const FALLBACK_FORMATS: [&str; 2] = ["%Y%m%dT%H%M%S%.fZ", "%d/%b/%Y:%H:%M:%S%.f +0000"];
-const ISO_8601_FORMAT: &str = "%Y-%m-%dT%H:%M:%S";
-/// After the level's initial, in Kubernetes' own logs.
-const KLOG_FORMAT: &str = "%m%d %H:%M:%S";
 const LEVEL_NAMES: [&str; 8] = ["trace", "debug", "info", "notice", "warn", "warning", "error", "fatal"];
 /// The years 2001 to 2099. Another number in a field such as `time` is more likely a duration.
 const PLAUSIBLE_EPOCH_SECONDS: Range<i64> = 1_000_000_000..4_102_444_800;
@@ -94,6 +73,10 @@ pub struct TimeParser {
     pub arguments: TimeArguments,
     /// The index's `format` of `@timestamp`, which a server tries before the built-in formats.
     pub declared_format: Option<DateFormat>,
+    /// That of `--format`. No other is read then.
+    pub required_format: Option<LineFormat>,
+    /// That of the last text line with a time, unless a flag describes the time.
+    pub matched_format: Option<LineFormat>,
     /// `None` for a pipe.
     modification_time: Option<Timestamp>,
     pub history: TimeHistory,
@@ -147,10 +130,23 @@ impl TimeParser {
         Self {
             arguments,
             declared_format: None,
+            required_format: None,
+            matched_format: None,
             modification_time,
             history: TimeHistory::default(),
             format_index: 0,
         }
+    }
+
+    pub fn allows_format(&self, format: LineFormat) -> bool {
+        self.required_format.is_none_or(|required_format| required_format == format)
+    }
+
+    /// Reads the time of a text line, which starts `text`.
+    fn parse_line_prefix(&mut self, text: &str) -> Option<Timestamp> {
+        let time = self.parse_prefix_in(text, self.required_format)?;
+        self.matched_format = Some(TIME_FORMATS[self.format_index].0);
+        Some(time)
     }
 
     pub fn find_text_time(&mut self, line: &str) -> Option<Timestamp> {
@@ -185,9 +181,9 @@ impl TimeParser {
                 let (offset, _) = head
                     .match_indices('[')
                     .find(|(offset, _)| head.as_bytes().get(offset + 3) == Some(&b'/'))?;
-                self.parse_prefix(&line[offset + 1..])
+                self.parse_line_prefix(&line[offset + 1..])
             })
-            .or_else(|| self.find_logfmt_time(line, &TIME_FIELDS))
+            .or_else(|| self.find_usual_key_time(line))
     }
 
     /// As `find_text_time`, for a line that is indented or looks like part of a stack trace. A date in it is data,
@@ -199,7 +195,7 @@ impl TimeParser {
         } else {
             let prefix = line.split(|character: char| character.is_ascii_digit()).next()?;
             let leading_time = if prefix.contains(['(', '"']) { None } else { self.find_leading_time(line) };
-            leading_time.or_else(|| self.find_logfmt_time(line, &TIME_FIELDS))
+            leading_time.or_else(|| self.find_usual_key_time(line))
         }?;
         let is_aligned = line.strip_prefix(' ').is_some_and(|rest| !rest.starts_with([' ', '\t']));
         if is_aligned || (follows_time(time, history.previous_time) && Some(time) <= self.get_max_time()) {
@@ -207,6 +203,11 @@ impl TimeParser {
         }
         self.history = history;
         None
+    }
+
+    fn find_usual_key_time(&mut self, line: &str) -> Option<Timestamp> {
+        self.allows_format(LineFormat::Logfmt).then_some(())?;
+        self.find_logfmt_time(line, &TIME_FIELDS).inspect(|_| self.matched_format = Some(LineFormat::Logfmt))
     }
 
     fn find_logfmt_time(&mut self, line: &str, keys: &[&str]) -> Option<Timestamp> {
@@ -305,18 +306,27 @@ impl TimeParser {
     /// Reads a time at the start of `line`, or after a priority, a level, a process id or a bracketed name.
     fn find_leading_time(&mut self, line: &str) -> Option<Timestamp> {
         match line.as_bytes() {
-            [b'I' | b'W' | b'E' | b'F', b'0' | b'1', _, _, _, b' ', ..] => {
-                return self.parse_with_format(KLOG_FORMAT, &line[1..]);
+            [b'I' | b'W' | b'E' | b'F', b'0' | b'1', _, _, _, b' ', ..]
+                if self.allows_format(LineFormat::Klog) =>
+            {
+                return self
+                    .parse_with_format(KLOG_FORMAT, &line[1..])
+                    .inspect(|_| self.matched_format = Some(LineFormat::Klog));
             }
-            // `journalctl -o short-unix` and Squid.
-            bytes if bytes.get(10) == Some(&b'.') && bytes[..10].iter().all(u8::is_ascii_digit) => {
-                return self.parse_value(line.split(' ').next()?);
+            bytes
+                if self.allows_format(LineFormat::Epoch)
+                    && bytes.get(10) == Some(&b'.')
+                    && bytes[..10].iter().all(u8::is_ascii_digit) =>
+            {
+                return self
+                    .parse_value(line.split(' ').next()?)
+                    .inspect(|_| self.matched_format = Some(LineFormat::Epoch));
             }
             _ => {}
         }
         let mut rest = line.trim_start();
         for _ in 0..=MAX_PREFIX_WORD_COUNT {
-            if let Some(time) = self.parse_prefix(rest.trim_start_matches(['[', '(', '"'])) {
+            if let Some(time) = self.parse_line_prefix(rest.trim_start_matches(['[', '(', '"'])) {
                 return Some(time);
             }
             let (word, tail) = rest.split_once([' ', '\t', '>', ']', '|'])?;
@@ -362,18 +372,23 @@ impl TimeParser {
 
     /// Reads one of `TIME_FORMATS` at the start of `text`.
     pub fn parse_prefix(&mut self, text: &str) -> Option<Timestamp> {
+        self.parse_prefix_in(text, None)
+    }
+
+    fn parse_prefix_in(&mut self, text: &str, required_format: Option<LineFormat>) -> Option<Timestamp> {
         // Every format has `H:MM:` in its first 24 bytes.
         text.as_bytes().windows(5).take(20).find(|bytes| matches!(bytes, [b'0'..=b'9', b':', _, _, b':']))?;
         // A failed parse allocates its error, so the separator after the first field selects the formats to try.
         let separator = text.bytes().find(|byte| !byte.is_ascii_alphanumeric())?;
-        let may_match = |&index: &usize| match TIME_FORMATS[index].as_bytes() {
+        let may_match = |&index: &usize| match TIME_FORMATS[index].1.as_bytes() {
+            _ if required_format.is_some_and(|format| format != TIME_FORMATS[index].0) => false,
             [_, b'a' | b'b', expected, ..] => {
                 *expected == separator && text.as_bytes()[0].is_ascii_alphabetic()
             }
             format => format[2] == separator && text.as_bytes()[0].is_ascii_digit(),
         };
         [self.format_index].into_iter().chain(0..TIME_FORMATS.len()).filter(may_match).find_map(|index| {
-            self.parse_with_format(TIME_FORMATS[index], text).inspect(|_| self.format_index = index)
+            self.parse_with_format(TIME_FORMATS[index].1, text).inspect(|_| self.format_index = index)
         })
     }
 

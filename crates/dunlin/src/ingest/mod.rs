@@ -10,6 +10,7 @@ mod csv_rows;
 mod file_type;
 mod input;
 mod invalid_json;
+mod line_format;
 mod line_time;
 mod records;
 mod stack_trace;
@@ -27,7 +28,8 @@ use std::time::Duration;
 
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, anyhow, ensure};
-use clap::Args;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{Args, ValueEnum};
 use dunlin_date::DateFormat;
 use encoding_rs::Encoding;
 use futures::{StreamExt, stream};
@@ -38,6 +40,7 @@ use tokio::sync::mpsc;
 
 use self::bulk_sender::BulkSender;
 use self::input::InputFormat;
+use self::line_format::LineFormat;
 use self::line_time::{TimeArguments, TimeParser};
 use self::records::RecordReader;
 use crate::client::{ClusterArguments, ClusterClient};
@@ -59,8 +62,8 @@ pub struct IngestArguments {
     /// The index to write to. It is created if it is missing.
     #[arg(long, env = "DUNLIN_INDEX", default_value = "logs-default")]
     index: String,
-    #[arg(long, env = "DUNLIN_FORMAT", value_enum, default_value = "auto")]
-    format: InputFormat,
+    #[arg(long, env = "DUNLIN_FORMAT", default_value = "auto", value_parser = create_format_parser())]
+    format: (InputFormat, Option<LineFormat>),
     /// The encoding of a file without a byte order mark, such as latin1, shift_jis or utf-16le. The default is UTF-8.
     #[arg(long, env = "DUNLIN_ENCODING", value_parser = parse_encoding)]
     encoding: Option<&'static Encoding>,
@@ -91,13 +94,30 @@ struct Bulk {
     uncertain_count: usize,
 }
 
+/// A named format implies `text`.
+fn create_format_parser() -> impl TypedValueParser<Value = (InputFormat, Option<LineFormat>)> {
+    let input_formats = InputFormat::value_variants().iter().filter_map(ValueEnum::to_possible_value);
+    let line_formats = LineFormat::value_variants().iter().filter_map(ValueEnum::to_possible_value);
+    PossibleValuesParser::new(input_formats.chain(line_formats)).map(|name| {
+        (
+            InputFormat::from_str(&name, false).unwrap_or(InputFormat::Text),
+            LineFormat::from_str(&name, false).ok(),
+        )
+    })
+}
+
 fn parse_encoding(label: &str) -> Result<&'static Encoding> {
     Encoding::for_label_no_replacement(label.as_bytes())
         .context("expected a WHATWG encoding label, such as latin1, shift_jis or utf-16le")
 }
 
 pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
-    let IngestArguments { file, index, format, .. } = &arguments;
+    let IngestArguments { file, index, format: (format, required_format), time, .. } = &arguments;
+    ensure!(
+        required_format.is_none()
+            || time.time_field.is_none() && time.time_format.is_none() && !time.no_parse_time,
+        "a named --format excludes --time-field, --time-format and --no-parse-time"
+    );
     let describe_input = || format!("cannot read {}", file.display());
     crate::client::parse_index_expression(index).context("--index")?;
     let client = ClusterClient::new(&arguments.cluster)?;
@@ -110,7 +130,8 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
         (BufReader::with_capacity(1 << 16, progress.wrap_read(input)), format.apply_file_name(file));
     let reader =
         tokio::task::spawn_blocking(move || input::read_lines(input, format, arguments.encoding, &sender));
-    let parser = TimeParser::new(arguments.time.clone(), modification_time);
+    let mut parser = TimeParser::new(time.clone(), modification_time);
+    parser.required_format = *required_format;
     let mut records =
         RecordReader::new(receiver, parser, !arguments.no_multiline, modification_time.is_none());
     let (stop_notification, is_interrupted) = (records.stop_notification.clone(), Cell::new(false));
@@ -169,6 +190,9 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     let describe_pending_lines = || format!("line {first_pending_number} and later lines may not be stored");
     result.with_context(describe_pending_lines)?;
     progress.finish_and_clear();
+    for (format, line_count) in records.format_counts.iter().filter(|_| !time.no_parse_time) {
+        println!("Read the time of {line_count} lines in the format {}.", format.format_name());
+    }
     println!("Stored {stored_count} lines in {index}.");
     records.list_notes().iter().for_each(|note| eprintln!("note: {note}"));
     if uncertain_count > 0 {

@@ -23,6 +23,7 @@ use super::container::{
 use super::csv_rows::is_time_column;
 use super::input::{InputLine, LineContent};
 use super::invalid_json::list_valid_members;
+use super::line_format::LineFormat;
 use super::line_time::{TIME_FIELDS, TimeParser, has_padded_level};
 use super::stack_trace::TraceState;
 use super::time_sequence::TimeSequence;
@@ -104,6 +105,8 @@ pub struct RecordReader {
     /// Whether the last text line with a time was unindented, so that indentation marks a continuation.
     is_last_dated_line_unindented: bool,
     idle_start: Option<Instant>,
+    /// The text lines whose time was read in each format.
+    pub format_counts: BTreeMap<LineFormat, u64>,
     csv_row_count: u64,
     invalid_csv_row_count: u64,
     invalid_json_count: u64,
@@ -213,6 +216,7 @@ impl RecordReader {
             last_line_number: 0,
             is_last_dated_line_unindented: false,
             idle_start: None,
+            format_counts: BTreeMap::new(),
             csv_row_count: 0,
             invalid_csv_row_count: 0,
             invalid_json_count: 0,
@@ -347,10 +351,12 @@ impl RecordReader {
 
     /// `member_time` is that of invalid JSON.
     fn add_text(&mut self, number: u64, text: String, member_time: Option<Timestamp>) -> Result<(), String> {
-        if let Some(prefix) = parse_cri_prefix(text.as_bytes())
+        if self.parser.allows_format(LineFormat::Cri)
+            && let Some(prefix) = parse_cri_prefix(text.as_bytes())
             && let time_text = &text[..prefix.time_length]
             && let Some(time) = self.parser.parse_prefix(time_text)
         {
+            *self.format_counts.entry(LineFormat::Cri).or_default() += 1;
             let mut json_prefix = match prefix.stream {
                 Stream::Stdout => r#""stream":"stdout","message":"#.to_owned(),
                 Stream::Stderr => r#""stream":"stderr","message":"#.to_owned(),
@@ -376,6 +382,9 @@ impl RecordReader {
             true => self.parser.find_continuation_time(&text),
             false => self.parser.find_text_time(&text),
         });
+        if let Some(format) = self.parser.matched_format.take().filter(|_| time.is_some()) {
+            *self.format_counts.entry(format).or_default() += 1;
+        }
         if time.is_some() {
             self.is_last_dated_line_unindented = !text.starts_with([' ', '\t']) || has_padded_level(&text);
         }
@@ -558,6 +567,9 @@ impl RecordReader {
                 Err(format!("--time-field [{field}] is missing or holds no valid time"))
             }
             (_, Some(format)) if !has_time => Err(format!("no date matches --time-format [{format}]")),
+            _ if let Some(format) = self.parser.required_format.filter(|_| !has_time) => {
+                Err(format!("it has no time in --format [{}]", format.format_name()))
+            }
             _ => Ok(()),
         }
     }

@@ -520,3 +520,47 @@ async fn reads_csv_time_from_two_columns_or_in_kibana_format() {
         assert_eq!(read_field(text, &[], "@timestamp").await, json!(["2026-01-02T03:04:05.123Z"]), "{text}");
     }
 }
+
+#[tokio::test]
+async fn named_format_reads_only_its_own_lines() {
+    let samples = [
+        (LineFormat::Iso8601, "2026-01-02 03:04:05 a"),
+        (LineFormat::Syslog, "Jan  2 03:04:05 host a"),
+        (LineFormat::Access, r#"::1 - - [02/Jan/2026:03:04:05 +0000] "GET /""#),
+        (LineFormat::NginxError, "2026/01/02 03:04:05 [error] a"),
+        (LineFormat::ApacheError, "[Fri Jan 02 03:04:05 2026] [error] a"),
+        (LineFormat::JournalFull, "Fri 2026-01-02 03:04:05 UTC host a"),
+        (LineFormat::Django, "[02/Jan/2026 03:04:05] a"),
+        (LineFormat::Tomcat, "02-Jan-2026 03:04:05 a"),
+        (LineFormat::Redis, "1:M 02 Jan 2026 03:04:05 * a"),
+        (LineFormat::Clickhouse, "2026.01.02 03:04:05 a"),
+        (LineFormat::Rfc2822, "Fri, 02 Jan 2026 03:04:05 a"),
+        (LineFormat::Java, "Jan 02, 2026 3:04:05 AM a"),
+        (LineFormat::Klog, "I0102 03:04:05.000000 1 a"),
+        (LineFormat::Epoch, "1767323045.000 a"),
+        (LineFormat::Logfmt, "level=info ts=2026-01-02T03:04:05Z"),
+        (LineFormat::Cri, "2026-01-02T03:04:05Z stdout F a"),
+    ];
+    assert_eq!(samples.map(|sample| sample.0), <LineFormat as clap::ValueEnum>::value_variants());
+    for (format, line) in samples {
+        for required_format in samples.map(|sample| Some(sample.0)).into_iter().chain([None]) {
+            let (sender, receiver) = mpsc::channel(1);
+            sender
+                .try_send(InputLine { number: 1, content: Ok(LineContent::Text(line.to_owned())) })
+                .unwrap();
+            drop(sender);
+            let mut reader = create_reader(receiver, &[], false);
+            reader.parser.required_format = required_format;
+            let (_, document) = reader.read_record().await.unwrap();
+            let expected_format = required_format.unwrap_or(format);
+            let nested_formats =
+                [(LineFormat::Cri, LineFormat::Iso8601), (LineFormat::ApacheError, LineFormat::Syslog)];
+            if expected_format == format || nested_formats.contains(&(format, expected_format)) {
+                assert!(document.unwrap().contains(r#""@timestamp":"2026-01-02T03:04:05Z""#), "{line}");
+                assert_eq!(reader.format_counts, [(expected_format, 1)].into(), "{line}");
+            } else {
+                assert!(document.is_err(), "{line} as {expected_format:?}");
+            }
+        }
+    }
+}
