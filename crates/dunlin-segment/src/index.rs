@@ -5,6 +5,7 @@
 
 mod coded_column;
 mod hashed_postings;
+mod letter_pairs;
 mod postings;
 mod row_filter;
 
@@ -16,6 +17,7 @@ use dunlin_core::{ErrorKind, Result};
 pub use self::coded_column::CodedColumn;
 pub use self::hashed_postings::ExactValue;
 use self::hashed_postings::HashedPostings;
+pub use self::letter_pairs::LetterPairs;
 use self::postings::CodePostings;
 pub use self::row_filter::RowFilter;
 use crate::{ChunkSource, ColumnId, ColumnInfo, PackedArray, ReadError, ReadResult, SegmentReader};
@@ -39,6 +41,7 @@ enum IndexKey {
     Values(ColumnId),
     Words(ColumnId),
     HashedPostings(ColumnId),
+    LetterPairs,
     /// Of the coded column in this slot.
     Postings(u16),
     /// The codes of the column in the second slot, in the order of the postings of the first.
@@ -52,6 +55,7 @@ impl IndexKey {
             Self::Values(_) | Self::HashedPostings(_) => 8,
             Self::Words(_) | Self::Postings(_) => 4,
             Self::Projection(..) => 3,
+            Self::LetterPairs => 2,
         }
     }
 }
@@ -74,6 +78,13 @@ pub struct SegmentIndexes(Mutex<(Vec<IndexKey>, Vec<Slot>)>);
 impl SegmentIndexes {
     fn lock_slots(&self) -> MutexGuard<'_, (Vec<IndexKey>, Vec<Slot>)> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// As [`IndexReader::find_letter_pairs`], but counts no scan.
+    pub fn get_letter_pairs(&self) -> Option<Arc<LetterPairs>> {
+        let (keys, slots) = &*self.lock_slots();
+        let position = keys.iter().position(|key| *key == IndexKey::LetterPairs)?;
+        if let Slot::Built(index) = &slots[position] { index.clone().downcast().ok() } else { None }
     }
 }
 
@@ -212,6 +223,10 @@ impl IndexReader<'_> {
     /// The string `column` with a code for each distinct sequence of tokens, in which all tokens with a digit are equal.
     pub fn find_words(&self, column: ColumnId) -> Result<Option<Arc<CodedColumn>>> {
         self.find_index(IndexKey::Words(column), |slot| CodedColumn::from_words(self, column, slot))
+    }
+
+    pub fn find_letter_pairs(&self) -> Result<Option<Arc<LetterPairs>>> {
+        self.find_index(IndexKey::LetterPairs, |_| LetterPairs::build(self.segment, self.chunks))
     }
 
     /// The rows that have `value` in `column`, which has its type and may have any number of distinct values.

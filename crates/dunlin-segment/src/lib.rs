@@ -51,7 +51,7 @@ pub use first_values::{
     record_first_values,
 };
 pub use index::{
-    CodedColumn, ExactValue, IndexAccess, IndexBudget, IndexReader, MAX_INDEXED_ROWS, RowFilter,
+    CodedColumn, ExactValue, IndexAccess, IndexBudget, IndexReader, LetterPairs, MAX_INDEXED_ROWS, RowFilter,
     SegmentIndexes,
 };
 pub use packed::PackedArray;

@@ -30,7 +30,7 @@ use crate::{
 
 /// The values of one JSON type at one dotted path. Valid for one segment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ColumnId(u32);
+pub struct ColumnId(pub(crate) u32);
 
 #[derive(Clone, Copy, Debug)]
 pub struct ColumnInfo<'a> {

@@ -4,7 +4,7 @@
 //! and no clause is skipped whose chunks a later pass would need.
 
 use dunlin_core::{GeneratedId, Result};
-use dunlin_segment::{Bitmap, ColumnInfo, SegmentReader, hash_client_id};
+use dunlin_segment::{Bitmap, SegmentReader, hash_client_id};
 
 use super::group::GroupReader;
 use crate::ScoringStatistics;
@@ -92,27 +92,32 @@ pub(crate) fn visit_selected_fields<'a>(
         SelectedFields::One { name, source, node } => {
             visit(BoundField { name: (name, ""), source: source.borrow_path() }, node)
         }
-        SelectedFields::Pattern(pattern) => {
-            let (mut fields, mut previous_path) = (Vec::new(), None);
-            let mut add_column = |column: ColumnInfo<'a>| {
-                if previous_path.replace(column.path) != Some(column.path) {
-                    pattern.collect_fields(column.path, &mut fields);
-                }
-                fields.drain(..).try_for_each(|(field, node)| visit(field, node))
-            };
-            match &pattern.matching_paths {
-                Some(paths) => {
-                    paths.iter().flat_map(|path| segment.find_columns(path)).try_for_each(add_column)
-                }
-                None => {
-                    segment.find_columns_with_prefix(pattern.get_path_prefix()).try_for_each(&mut add_column)
-                }
-            }
-        }
+        SelectedFields::Pattern(pattern) => pattern.visit_fields(&pattern.list_paths(segment), visit),
     }
 }
 
-impl GroupReader<'_> {
+impl<'a> GroupReader<'a> {
+    /// As [`visit_selected_fields`], but skips the fields of a pattern that match no row of the segment.
+    pub fn visit_matching_fields<'b>(
+        &mut self,
+        selector: &'b FieldSelector,
+        mut visit: impl FnMut(&mut Self, BoundField<'b>, &'b Node) -> Result<()>,
+    ) -> Result<()>
+    where
+        'a: 'b,
+    {
+        let SelectedFields::Pattern(pattern) = &selector.fields else {
+            return visit_selected_fields(selector, self.segment, |field, node| visit(self, field, node));
+        };
+        let list_paths = || {
+            let letter_pairs = self.context.indexes.and_then(|access| access.indexes.get_letter_pairs());
+            pattern.list_matching_paths(self.segment, letter_pairs.as_deref()).into()
+        };
+        let paths =
+            self.pattern_paths.entry(std::ptr::from_ref(selector).addr()).or_insert_with(list_paths).clone();
+        pattern.visit_fields(&paths, |field, node| visit(self, field, node))
+    }
+
     /// The rows among `candidates` that match.
     pub fn filter_rows(&mut self, node: &Node, candidates: &Bitmap) -> Result<Bitmap> {
         Ok(self.evaluate_node(node, BoundField::NONE, candidates, ScoreMode::Disabled)?.rows)
@@ -143,9 +148,9 @@ impl GroupReader<'_> {
             Node::Fields { selectors, tie_breaker } => {
                 let mut disjunction = Disjunction::default();
                 for selector in selectors {
-                    visit_selected_fields(selector, self.segment, |field, node| {
+                    self.visit_matching_fields(selector, |reader, field, node| {
                         disjunction.add_matches(
-                            self.evaluate_node(node, field, candidates, mode)?.apply_boost(selector.boost),
+                            reader.evaluate_node(node, field, candidates, mode)?.apply_boost(selector.boost),
                         );
                         Ok(())
                     })?;

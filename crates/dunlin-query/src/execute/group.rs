@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use dunlin_core::Result;
+use dunlin_core::{HashMap, Result};
 use dunlin_segment::{
     ColumnId, ColumnInfo, MissingChunks, NumberColumn, NumberTexts, PackedArray, Postings, ReadError,
     ReadResult, RowGroup, SegmentReader, StringColumn, TemplateCodes, ValueIndex, ValueType,
@@ -42,6 +42,8 @@ pub(crate) struct GroupReader<'a> {
     pub last_leaf_column: ColumnId,
     /// The first row of a group, and its [`RowGroup::list_irregular_number_columns`].
     pub irregular_columns: Option<(u32, Vec<ColumnId>)>,
+    /// By the address of a selector with a pattern: the paths at which it may match.
+    pub pattern_paths: HashMap<usize, Rc<[&'a str]>>,
 }
 
 #[derive(Clone, Copy)]

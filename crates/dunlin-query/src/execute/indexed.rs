@@ -22,13 +22,15 @@ use crate::conversion::Conversion;
 use crate::partial::{PartialAggregation, get_list_heap_size, normalize_counts};
 use crate::plan::aggregation::{AggregationPlan, DOC_COUNT_FIELD, Operation};
 use crate::plan::field::Source;
-use crate::plan::node::{BoolNode, BoundField, Leaf, Node, SelectedFields, ValueRanges};
+use crate::plan::node::{BoolNode, BoundField, FieldSelector, Leaf, Node, SelectedFields, ValueRanges};
 use crate::{PartialResult, SearchPlan, Value};
 
 /// A leaf with more values or ranges is scanned, since each costs a look-up and a union.
 const MAX_RANGE_COUNT: usize = 16;
 /// A leaf is tested on each entry of a dictionary of up to this many. The scan narrows larger ones by substring.
 const MAX_TESTED_ENTRY_COUNT: u32 = 256;
+/// A pattern that may match at more paths is scanned: indexes of all of them would cost more than they save.
+const MAX_PATTERN_PATH_COUNT: usize = 8;
 
 pub(super) enum IndexOutcome {
     Complete(PartialResult),
@@ -74,16 +76,8 @@ impl FilterResolver<'_> {
             (Node::Bool(node), _) => return self.resolve_bool(node, field),
             (Node::DisMax { nodes, .. }, _) => return self.resolve_union(nodes, field),
             (Node::Fields { selectors, .. }, _) => {
-                // Indexes of every column would cost more than the scans that they save.
-                if selectors.iter().any(|selector| matches!(selector.fields, SelectedFields::Pattern(_))) {
-                    return Ok(self.record_unresolved());
-                }
                 for selector in selectors {
-                    visit_selected_fields(selector, reader.segment, |field, node| {
-                        union = reader
-                            .unite_filters(std::mem::take(&mut union), self.resolve_node(node, field)?)?;
-                        Ok(())
-                    })?;
+                    union = reader.unite_filters(union, self.resolve_selector(selector)?)?;
                 }
             }
             (Node::Leaf(leaf), Source::Columns(path)) => {
@@ -95,6 +89,25 @@ impl FilterResolver<'_> {
                 }
             }
             _ => return Ok(self.record_unresolved()),
+        }
+        Ok(union)
+    }
+
+    fn resolve_selector(&mut self, selector: &FieldSelector) -> Result<RowFilter> {
+        let (reader, mut union) = (self.reader, RowFilter::create_empty());
+        let mut add_field = |resolver: &mut Self, field: BoundField, node: &Node| {
+            union = reader.unite_filters(std::mem::take(&mut union), resolver.resolve_node(node, field)?)?;
+            Ok(())
+        };
+        if let SelectedFields::Pattern(pattern) = &selector.fields {
+            let letter_pairs = if selector.has_words() { reader.find_letter_pairs()? } else { None };
+            let paths = letter_pairs.map(|pairs| pattern.list_matching_paths(reader.segment, Some(&pairs)));
+            let Some(paths) = paths.filter(|paths| paths.len() <= MAX_PATTERN_PATH_COUNT) else {
+                return Ok(self.record_unresolved());
+            };
+            pattern.visit_fields(&paths, |field, node| add_field(self, field, node))?;
+        } else {
+            visit_selected_fields(selector, reader.segment, |field, node| add_field(self, field, node))?;
         }
         Ok(union)
     }

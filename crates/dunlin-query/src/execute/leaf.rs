@@ -10,7 +10,7 @@ use dunlin_segment::{
 };
 
 use super::dates::find_date_entries;
-use super::evaluate::{Matches, ScoreMode, visit_selected_fields};
+use super::evaluate::{Matches, ScoreMode};
 use super::group::{GroupReader, StoredColumn, ValueColumn};
 use super::rows::Rows;
 use crate::Value;
@@ -473,9 +473,9 @@ impl<'a> GroupReader<'a> {
             }
             Node::Fields { selectors, .. } => {
                 for selector in selectors {
-                    visit_selected_fields(selector, self.segment, |field, node| {
+                    self.visit_matching_fields(selector, |reader, field, node| {
                         is_complete =
-                            is_complete && self.collect_selections(node, field, all_rows, output)?;
+                            is_complete && reader.collect_selections(node, field, all_rows, output)?;
                         Ok(())
                     })?;
                 }

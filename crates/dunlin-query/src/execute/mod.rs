@@ -14,6 +14,7 @@ mod leaf;
 mod list_fields;
 mod metric;
 mod partition;
+mod pattern_columns;
 mod prune;
 mod row_classes;
 mod rows;
@@ -185,6 +186,7 @@ impl SearchPlan {
             opened_columns: Vec::new(),
             last_leaf_column: Default::default(),
             irregular_columns: None,
+            pattern_paths: Default::default(),
         };
         match self.kind {
             RequestKind::Search => self.search_groups(&mut reader, chunks, group_range, &mut result)?,

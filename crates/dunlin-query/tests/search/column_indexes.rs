@@ -62,8 +62,9 @@ fn generate_query(random: &mut Rng, document: &Document, depth: u32) -> Query {
     match values[0].as_str() {
         Some(text) if path == "message" => {
             let words: Vec<_> = text.split(' ').skip(random.usize(..4)).take(random.usize(1..3)).collect();
-            create_phrase(path, Literal::from_text(words.join(" ")))
+            create_phrase(if random.bool() { path } else { "*" }, Literal::from_text(words.join(" ")))
         }
+        Some(text) if random.u8(..6) == 0 => create_phrase("*", Literal::from_text(text)),
         Some(text) if random.u8(..3) == 0 => create_phrase(path, Literal::from_text(text)),
         Some(text) => create_phrase(&format!("{path}.keyword"), Literal::from_text(text)),
         None => match (create_number(&values[0]), random.u8(..4)) {
@@ -164,4 +165,34 @@ fn recurring_columns_are_indexed_and_then_new_values_read_no_column() {
         run_search(&request, &mapping, &segments, &mut Access::Plain).unwrap().total.unwrap().value;
     assert!(expected > 0);
     assert_eq!(partial.finalize(&request).unwrap().total.unwrap().value, expected);
+}
+
+#[test]
+fn word_in_any_field_reads_no_column_once_letter_pairs_are_built() {
+    let (random, mapping) = (&mut Rng::with_seed(3), Mapping::default());
+    let mut documents: Vec<_> = (1..=20_000).map(|sequence| generate_document(random, sequence)).collect();
+    for (sequence, source) in (20_001..).zip([json!({"unit": "\u{212a}elvin"}), json!({"code": "DeadBeef"})])
+    {
+        documents.push(Document::new(START_TIME, 0, sequence, &source));
+    }
+    let segments = [Segment::build(1, &mapping, documents.iter().collect(), GroupLimits::default())];
+    let (indexes, budget) = &segments[0].indexes;
+    let indexes = Some(dunlin_segment::IndexAccess { indexes, budget, builds_eagerly: true });
+    let context = SegmentContext { indexes, ..segments[0].create_context(HitMode::Skip) };
+    for (word, has_matches) in [("kelvin", true), ("deadbeef", true), ("warn", true), ("quartz", false)] {
+        let query = create_phrase("*", Literal::from_text(word));
+        let request = SearchRequest {
+            query,
+            size: 0,
+            track_total_hits: TrackTotalHits::Exact,
+            ..SearchRequest::default()
+        };
+        let [expected, actual] =
+            [Access::Plain, Access::Indexed { builds_eagerly: true }].map(|mut access| {
+                run_search(&request, &mapping, &segments, &mut access).unwrap().total.unwrap().value
+            });
+        assert_eq!((actual, expected > 0), (expected, has_matches), "{word}");
+        let plan = SearchPlan::compile(&request, &mapping).unwrap();
+        assert_eq!(segments[0].search_cold(&plan, &context).unwrap().1, 0, "rounds for {word}");
+    }
 }

@@ -219,10 +219,14 @@ impl<'a> StringColumn<'a> {
             tokens.extend((tokens.len() < MAX_NARROWING_TOKENS).then(|| token.to_owned()))
         });
         let phrase: Vec<_> = tokens.iter().map(|token| TokenMatcher::Exact(token)).collect();
-        let mut entries = if phrase.is_empty() {
-            Bitmap::new_full(self.entry_count)
-        } else {
-            self.find_phrase_entries(&phrase)
+        let mut entries = match &self.entries {
+            _ if phrase.is_empty() => Bitmap::new_full(self.entry_count),
+            Entries::Text(text) if phrase.len() < MAX_NARROWING_TOKENS => {
+                let mut matches = CompiledPhrase::compile(text, &phrase).find_matches();
+                matches.templates.retain(|template| text.count_tokens(template) as usize == phrase.len());
+                matches.into_entries(text)
+            }
+            _ => self.find_phrase_entries(&phrase),
         };
         entries.retain(|ordinal| self.get_entry_bytes(ordinal, buffer) == text.as_bytes());
         self.select_entries(postings, entries)

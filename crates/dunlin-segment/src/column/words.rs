@@ -15,6 +15,17 @@ impl<'a> StringColumn<'a> {
         }
     }
 
+    /// Bytes in which each pair of adjacent ASCII letters of the tokens without a digit occurs, in any case. `None` if
+    /// they are not stored.
+    pub(crate) fn get_word_text(&self) -> Option<&'a [u8]> {
+        match &self.entries {
+            Entries::Plain(table) => Some(table.as_bytes()),
+            Entries::Hex(_) => Some(b"aabacadaeafbbcbdbebfccdcecfddedfeeffa"),
+            Entries::Text(text) => Some(text.pieces.as_bytes()),
+            Entries::StaleText(_) => None,
+        }
+    }
+
     /// Calls `visit` with each analyzed token of an entry, or with `None` if it has a digit.
     pub(crate) fn visit_words(
         &self,
