@@ -49,6 +49,11 @@ pub struct SearcherConfig {
     /// A fetch that lacks this much of a recent segment gets the rows from the shard's owner instead. A request costs
     /// about as much as loading the default. See `journal/owner-fetches.md`.
     pub min_owner_fetch_bytes: u64,
+    /// A search that has used this much CPU time per core, and has more to go, continues on its segments' homes.
+    /// See `journal/offloading.md`.
+    pub offload_delay: Duration,
+    /// So does the search of a segment that lacks this much.
+    pub min_offloaded_bytes: u64,
     /// The share of the memory cache for whole segments of the last hour, loaded before a fetch needs them.
     pub warm_cache_percent: u64,
 }
@@ -86,6 +91,8 @@ impl Default for SearcherConfig {
             min_leased_check_rate: 1.0,
             view_lease: dunlin_core::limits::VIEW_LEASE,
             min_owner_fetch_bytes: 128 << 10,
+            offload_delay: Duration::from_millis(6),
+            min_offloaded_bytes: 64 << 10,
             warm_cache_percent: 60,
         }
     }

@@ -7,6 +7,7 @@
 //! ruled out by the plan is listed as a failure, unless the future is dropped.
 
 mod jobs;
+mod offload;
 mod old_rounds;
 
 use std::hash::Hash;
@@ -270,6 +271,7 @@ impl<'a> Execution<'a> {
             indexes: Vec::new(),
             kinds: Vec::new(),
             tasks: Vec::new(),
+            time_ranges: Vec::new(),
             allows_failures: self.allows_failures,
         }
     }
@@ -358,6 +360,33 @@ impl<'a> Execution<'a> {
         self.ticket.limits.run_step(options, || response.result.merge(result, self.request))
     }
 
+    /// Merges the outcome of a request for `task_indexes`, which is not empty. Returns its result, unless a task has failed.
+    pub(crate) fn merge_leaf_response(
+        &self,
+        task_indexes: &[usize],
+        response: Result<LeafResponse>,
+    ) -> Result<Option<PartialResult>> {
+        let LeafResponse { result, failures, cpu_time } = match response {
+            Ok(response) => response,
+            Err(error) => {
+                task_indexes
+                    .iter()
+                    .try_for_each(|task_index| self.record_failure(*task_index, error.clone()))?;
+                return Ok(None);
+            }
+        };
+        let is_complete = failures.is_empty();
+        for (position, error) in failures {
+            self.record_failure(*task_indexes.get(position as usize).unwrap_or(&task_indexes[0]), error)?;
+        }
+        self.merge_result(&result, cpu_time)?;
+        Ok(is_complete.then_some(result))
+    }
+
+    fn may_end_early(&self) -> bool {
+        self.request.aggregations.is_empty() && self.request.track_total_hits != TrackTotalHits::Exact
+    }
+
     /// Fails if the search must end: the error is the request's own, or failures are not allowed.
     pub(crate) fn record_failure(&self, task_index: usize, error: Error) -> Result<()> {
         if !self.allows_failures || !is_segment_failure(&error) {
@@ -428,6 +457,10 @@ impl<'a> Execution<'a> {
 impl SegmentOperation for Execution<'_> {
     const FILL_CAUSE: FillCause = FillCause::Search;
 
+    async fn start_jobs(&self, jobs: Vec<SegmentJob>, slot: &mut InlineSlot<'_>) -> Result<Vec<SegmentJob>> {
+        self.execute_or_offload_jobs(jobs, slot).await
+    }
+
     async fn run_cached_jobs(
         &self,
         jobs: Vec<SegmentJob>,
@@ -437,8 +470,7 @@ impl SegmentOperation for Execution<'_> {
     }
 
     fn plan_round(&self, blocked: &mut Vec<SegmentJob>, round_count: u32, job_set: JobSet<'_>) -> RoundPlan {
-        let may_end_early =
-            self.request.aggregations.is_empty() && self.request.track_total_hits != TrackTotalHits::Exact;
+        let may_end_early = self.may_end_early();
         // Fresh segments come from memory, and may make every read of the store unnecessary.
         let is_fresh = |job: &&SegmentJob| job.entry.location == SegmentLocation::Fresh;
         let job_count = match blocked.iter().take_while(is_fresh).count() {
@@ -481,14 +513,17 @@ impl SearcherNode {
     }
 
     async fn run_admitted_leaf(&self, request: &LeafRequest, ticket: &Ticket) -> Result<LeafResponse> {
-        let LeafRequest { header, request, indexes, kinds, tasks, allows_failures } = request;
+        let LeafRequest { header, request, indexes, kinds, tasks, time_ranges, allows_failures } = request;
         let units = self.load_meter.record_arrivals(tasks.iter().map(|task| task.placement.unit));
         let serve = |deadline| async move {
             let mut slot = InlineSlot::new(ticket);
             slot.acquire().await;
             let execution =
                 Execution::new(self, ticket, deadline, request, (indexes, kinds), tasks, *allows_failures)?;
-            execution.run_tasks(&(0..tasks.len()).collect::<Vec<_>>(), &mut slot).await?;
+            match time_ranges.is_empty() {
+                true => execution.run_tasks(&(0..tasks.len()).collect::<Vec<_>>(), &mut slot).await?,
+                false => execution.run_offloaded_jobs(time_ranges, &mut slot).await?,
+            }
             slot.release();
             self.load_meter.record_cost(
                 &units,

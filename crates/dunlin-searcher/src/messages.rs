@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_cluster::UnitKey;
-use dunlin_core::{ChunkRange, Error, NodeId, Result, SequenceNumber, SessionToken, ShardId};
+use dunlin_core::{ChunkRange, Error, NodeId, Result, SequenceNumber, SessionToken, ShardId, TimeRange};
 use dunlin_protocol::{IndexMetadata, SegmentEntry, declare_rpc};
 use dunlin_query::{PartialResult, Query, SearchRequest};
 use dunlin_scheduler::SearchClass;
@@ -56,6 +56,13 @@ pub(crate) struct SegmentTask {
     pub skips_hits: bool,
 }
 
+impl SegmentTask {
+    /// Places the task on the unit that serves its segment's fetches.
+    pub(crate) fn move_to_home(&mut self) {
+        self.placement.unit = self.placement.fetch_unit.take().unwrap_or(self.placement.unit);
+    }
+}
+
 /// Common to leaf and fetch requests.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RequestHeader {
@@ -80,6 +87,8 @@ pub(crate) struct LeafRequest {
     #[serde(with = "dunlin_schema::shared_kinds::list")]
     pub kinds: Vec<Arc<FieldKinds>>,
     pub tasks: Vec<SegmentTask>,
+    /// The part of each task's segment to search. Empty if all are searched whole.
+    pub time_ranges: Vec<TimeRange>,
     /// If false, the first failed segment ends the request.
     pub allows_failures: bool,
 }

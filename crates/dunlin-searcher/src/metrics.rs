@@ -24,6 +24,7 @@ pub(crate) struct SearchMetrics {
     pub restarts: Counter,
     pub loaded_replicas: Counter,
     pub executed_segments: Counter,
+    pub offloaded_segments: Counter,
     pub result_cache_hits: Counter,
     pub admitted: Gauge,
     pub queue_delay_seconds: Gauge<f64, AtomicU64>,
@@ -57,6 +58,10 @@ impl SearchMetrics {
             ),
             restarts: add_counter("search_restarts", "Searches restarted because a segment was gone"),
             executed_segments: add_counter("search_segments", "Segments searched"),
+            offloaded_segments: add_counter(
+                "search_offloaded_segments",
+                "Segments sent to their homes because they were expensive or not cached",
+            ),
             result_cache_hits: add_counter("result_cache_hits", "Segments answered from the result cache"),
             admitted: add_gauge("searches_in_progress", "Searches and leaf requests in progress"),
             queue_delay_seconds: environment.register_metric(

@@ -44,8 +44,8 @@ pub(crate) struct SearcherNode {
     pub seen_searches: BoundedCache<u64, ()>,
     /// How many searches on this root have seen each announced segment.
     pub prefetch_counts: BoundedCache<SegmentId, u32>,
-    /// How many fetches of each segment have gone to its owner since its last load.
-    pub owner_fetch_counts: BoundedCache<SegmentId, u32>,
+    /// How many requests for each segment have gone to its owner or its home since its last load.
+    pub miss_counts: BoundedCache<SegmentId, u32>,
     /// Bounds those loads.
     pub background_loads: Arc<Semaphore>,
     /// By index and tenant, so that one tenant's overload makes no other wait.

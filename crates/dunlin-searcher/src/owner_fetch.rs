@@ -39,27 +39,14 @@ impl SearcherNode {
         else {
             return Vec::new();
         };
-        jobs.iter().for_each(|job| self.load_if_repeated(job));
+        for job in jobs.iter().filter(|job| self.record_miss(job.source.segment, FETCH_COUNT_PER_LOAD)) {
+            self.start_background_load(job.list_missing_reads().collect(), FillCause::RepeatedFetch);
+        }
         membership
             .get_rpc_client()
             .call(&owner.rpc_address, &request, OWNER_TIMEOUT)
             .await
             .map(|rows| rows.value)
             .unwrap_or_default()
-    }
-
-    fn load_if_repeated(&self, job: &SegmentJob) {
-        let fetch_count = self.owner_fetch_counts.get(&job.source.segment).unwrap_or(0) + 1;
-        self.owner_fetch_counts.insert(job.source.segment, fetch_count % FETCH_COUNT_PER_LOAD);
-        if fetch_count == FETCH_COUNT_PER_LOAD
-            && let Ok(permit) = self.background_loads.clone().try_acquire_owned()
-        {
-            let (loader, reads): (_, Vec<_>) =
-                (self.reads.loader.clone(), job.list_missing_reads().collect());
-            self.environment.spawn_task(async move {
-                loader.load_paced(&reads, FillCause::RepeatedFetch).await;
-                drop(permit);
-            });
-        }
     }
 }

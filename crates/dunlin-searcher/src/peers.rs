@@ -22,7 +22,8 @@ use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 
 use crate::SearcherConfig;
-use crate::topology::TopologyTracker;
+use crate::topology::{Topology, TopologyTracker};
+use crate::units::SegmentPlacement;
 
 /// The delay of a peer that is avoided decays, so that it is tried again.
 const DELAY_HALF_LIFE: Duration = Duration::from_millis(500);
@@ -194,6 +195,18 @@ impl Peers {
     pub(crate) fn is_suspect(&self, node: NodeId) -> bool {
         self.membership.get_state().get_member(node).is_some_and(|member| !member.is_live())
             || self.state.lock().peers.get(&node).is_some_and(|peer| peer.is_suspect)
+    }
+
+    /// Another searcher that serves the fetches of a segment, and so may have all of it.
+    pub(crate) fn find_home(&self, topology: &Topology, placement: SegmentPlacement) -> Option<Arc<Member>> {
+        let members = topology.list_serving_replicas(placement.fetch_unit?);
+        members.into_iter().find(|member| !self.is_local(member) && !self.is_suspect(member.id)).cloned()
+    }
+
+    /// How long requests to `node` have lately waited.
+    pub(crate) fn get_delay(&self, node: NodeId) -> Duration {
+        let now = self.environment.get_monotonic_time();
+        self.state.lock().peers.get(&node).map_or(Duration::ZERO, |peer| peer.get_delay(now))
     }
 
     /// Takes the nodes to offer a request to from `ranked`: suspects last, and the second choice first if

@@ -91,7 +91,7 @@ impl<'a> Placement<'a> {
     /// Returns `task` as it is placed for fetches.
     pub(crate) fn place_fetch(&self, task: &SegmentTask) -> SegmentTask {
         let mut task = task.clone();
-        task.placement.unit = task.placement.fetch_unit.take().unwrap_or(task.placement.unit);
+        task.move_to_home();
         task
     }
 

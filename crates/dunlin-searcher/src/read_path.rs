@@ -4,13 +4,13 @@
 //! Invariants: each job ends exactly once, unless the whole request fails.
 //! No slot is held while a job waits for chunks or for a peer.
 
-use dunlin_core::{MonotonicTime, Result, format_error};
+use dunlin_core::{MonotonicTime, Result, SegmentId, format_error};
 use dunlin_scheduler::{InlineSlot, Ticket};
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
-use crate::fill::FillCause;
+use crate::fill::{ChunkRead, FillCause};
 use crate::messages::RequestHeader;
 use crate::node::SearcherNode;
 use crate::reading::{MAX_ROUND_BYTES, SegmentJob};
@@ -39,6 +39,15 @@ pub(crate) enum JobSet<'a> {
 pub(crate) trait SegmentOperation: Sync {
     const FILL_CAUSE: FillCause;
 
+    /// As [`Self::run_cached_jobs`], before the first round.
+    fn start_jobs(
+        &self,
+        jobs: Vec<SegmentJob>,
+        slot: &mut InlineSlot<'_>,
+    ) -> impl Future<Output = Result<Vec<SegmentJob>>> + Send {
+        self.run_cached_jobs(jobs, slot)
+    }
+
     /// Runs `jobs` on the chunks in memory, and returns those that lack chunks.
     fn run_cached_jobs(
         &self,
@@ -58,6 +67,26 @@ pub(crate) trait SegmentOperation: Sync {
 }
 
 impl SearcherNode {
+    /// Counts a request that lacked chunks of `segment` and was served elsewhere. Returns true once in `load_interval`.
+    pub(crate) fn record_miss(&self, segment: SegmentId, load_interval: u32) -> bool {
+        let miss_count = self.miss_counts.get(&segment).unwrap_or(0) + 1;
+        self.miss_counts.insert(segment, if miss_count < load_interval { miss_count } else { 0 });
+        miss_count >= load_interval
+    }
+
+    /// Does nothing while the limit of such loads is reached.
+    pub(crate) fn start_background_load(&self, reads: Vec<ChunkRead>, cause: FillCause) {
+        if !reads.is_empty()
+            && let Ok(permit) = self.background_loads.clone().try_acquire_owned()
+        {
+            let loader = self.reads.loader.clone();
+            self.environment.spawn_task(async move {
+                loader.load_paced(&reads, cause).await;
+                drop(permit);
+            });
+        }
+    }
+
     pub(crate) fn create_header(&self, ticket: &Ticket, deadline: MonotonicTime) -> RequestHeader {
         RequestHeader {
             tenant: ticket.get_tenant(),
@@ -100,7 +129,7 @@ impl SearcherNode {
         jobs: Vec<SegmentJob>,
         slot: &mut InlineSlot<'_>,
     ) -> Result<()> {
-        let blocked = operation.run_cached_jobs(jobs, slot).await?;
+        let blocked = operation.start_jobs(jobs, slot).await?;
         if blocked.is_empty() {
             return Ok(());
         }

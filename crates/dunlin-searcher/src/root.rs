@@ -473,27 +473,20 @@ async fn run_leaf(execution: &Execution<'_>, group: &TaskGroup) -> Result<()> {
     let TaskGroup { candidates, hedging, task_indexes } = group;
     let node = execution.node;
     let (request, sent_indexes) = execution.create_leaf_request(task_indexes);
-    let Some(&first_index) = sent_indexes.first() else { return Ok(()) };
+    if sent_indexes.is_empty() {
+        return Ok(());
+    }
     let cache_entry = execution.locate_leaf_result(&request);
     if let Some(result) = cache_entry.and_then(|(results, key)| results.get(&key)) {
         return execution.merge_cached_result(&result);
     }
     let attempt = |member| node.call_or_serve(member, &request, node.run_leaf_request(&request));
-    match node.peers.run_hedged(candidates, *hedging, attempt).await.map_err(AttemptError::into_error) {
-        Ok(response) => {
-            let cache_entry = cache_entry.filter(|_| response.failures.is_empty());
-            for (position, error) in response.failures {
-                execution
-                    .record_failure(*sent_indexes.get(position as usize).unwrap_or(&first_index), error)?;
-            }
-            execution.merge_result(&response.result, response.cpu_time)?;
-            if let Some((results, key)) = cache_entry {
-                results.insert(key, Arc::new(response.result));
-            }
-            Ok(())
-        }
-        Err(error) => sent_indexes
-            .iter()
-            .try_for_each(|task_index| execution.record_failure(*task_index, error.clone())),
+    let response =
+        node.peers.run_hedged(candidates, *hedging, attempt).await.map_err(AttemptError::into_error);
+    if let Some((result, (results, key))) =
+        execution.merge_leaf_response(&sent_indexes, response)?.zip(cache_entry)
+    {
+        results.insert(key, Arc::new(result));
     }
+    Ok(())
 }

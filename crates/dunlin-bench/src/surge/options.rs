@@ -71,6 +71,12 @@ pub struct SurgeOptions {
     /// Overrides the profile's number of indexers.
     #[arg(long, conflicts_with = "indexers")]
     pub indexer_count: Option<std::num::NonZeroUsize>,
+    /// Overrides the profile's number of searchers that run throughout.
+    #[arg(long, conflicts_with = "searchers")]
+    pub searcher_count: Option<std::num::NonZeroUsize>,
+    /// Overrides the profile's number of searchers that the surge adds.
+    #[arg(long, conflicts_with = "searchers")]
+    pub surge_searcher_count: Option<usize>,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// Fails the last indexer at 20% of the plateau.
@@ -317,6 +323,9 @@ impl SurgeOptions {
             settings.set_preload_line_count(line_count);
         }
         settings.indexer_count = self.indexer_count.map_or(settings.indexer_count, usize::from);
+        settings.normal_searcher_count =
+            self.searcher_count.map_or(settings.normal_searcher_count, usize::from);
+        settings.surge_searcher_count = self.surge_searcher_count.unwrap_or(settings.surge_searcher_count);
         settings.time_scale = self.time_scale;
         settings.indexer_fault = self.indexer_fault;
         settings.searcher_fault = self.searcher_fault;

@@ -71,8 +71,10 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
         }
     } else {
         // A control run plans for the full tier, so that the generator has the same cores as in a real run.
-        let standard = Settings::for_profile(settings.profile);
-        let searcher_count = standard.normal_searcher_count + standard.surge_searcher_count;
+        let surge_searcher_count = options
+            .surge_searcher_count
+            .unwrap_or(Settings::for_profile(settings.profile).surge_searcher_count);
+        let searcher_count = settings.normal_searcher_count + surge_searcher_count;
         let mut plan = CorePlan::new(&generator_cores, settings.indexer_count, searcher_count);
         plan.searchers.truncate(settings.normal_searcher_count + settings.surge_searcher_count);
         if !settings.is_sparse {

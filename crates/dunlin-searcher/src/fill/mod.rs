@@ -123,6 +123,8 @@ pub(crate) enum FillCause {
     Standby,
     /// The segment's owner has served several fetches that lacked them.
     RepeatedFetch,
+    /// The segment's home has served several searches that lacked them.
+    RepeatedSearch,
     /// A child in the fill tree has asked for them.
     Child,
     Warming,
@@ -147,6 +149,7 @@ impl SegmentSource {
             "moved_replica",
             "standby",
             "repeated_fetch",
+            "repeated_search",
             "child",
             "warming",
         ][cause as usize];

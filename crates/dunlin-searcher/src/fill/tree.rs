@@ -45,13 +45,8 @@ impl<'a> FillTree<'a> {
         self.last_position.as_ref()?.1.clone()
     }
 
-    /// Another searcher that serves the fetches of `source`, and so may have all of it.
     pub(crate) fn find_home(&self, source: &SegmentSource) -> Option<Arc<Member>> {
-        let members = self.topology.list_serving_replicas(source.placement.fetch_unit?);
-        members
-            .into_iter()
-            .find(|member| !self.peers.is_local(member) && !self.peers.is_suspect(member.id))
-            .cloned()
+        self.peers.find_home(&self.topology, source.placement)
     }
 
     fn compute_position(&self, (unit, segment): (UnitKey, SegmentId)) -> Option<TreePosition> {
