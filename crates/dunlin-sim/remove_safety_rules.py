@@ -109,9 +109,10 @@ RULES = [
     Rule(
         "no-cached-view",
         "views",
-        "segments: @@SegmentList::default()@@",
-        "self.views.peek(&create_key(&index)).filter(|base| base.sequence >= session_sequence)"
-        ".map(|base| base.segments).unwrap_or_default()",
+        "SnapshotPart::from_failure(index, shard, &error)",
+        "SnapshotPart { segments: self.views.peek(&create_key(&index))"
+        ".filter(|base| base.sequence >= session_sequence).map(|base| base.segments).unwrap_or_default(),"
+        " ..SnapshotPart::from_failure(index, shard, &error) }",
         ("Freshness",),
     ),
     Rule("lease-invalidation", "indexer", "self.end_read_leases(sequence).await", "()", STALE_READ),

@@ -7,7 +7,7 @@ use dunlin_core::{MonotonicTime, Result, format_error};
 use dunlin_protocol::{
     BatchOutcomesRequest, BatchProgressRequest, ChangeIndexesRequest, CheckAdmissionRequest,
     ExpungeDeletesRequest, GetRequest, ReadChunksRequest, ReadLeaseRequest, ReadRowsRequest, RefreshRequest,
-    RenewLeaseRequest, Rpc, ShardStatusRequest, ViewRequest, ViewResponse, WriteBatch,
+    RenewLeaseRequest, Rpc, SetViewRequest, ShardStatusRequest, ViewRequest, ViewResponse, WriteBatch,
 };
 use futures::future::join_all;
 
@@ -93,6 +93,13 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
             .iter()
             .map(|request| async { node.get_served_shard(request.shard)?.get_view(request).await });
         Ok(ViewResponse { views: join_all(views).await, request_interval })
+    });
+    register_handler(node, server, |node, request: SetViewRequest| async move {
+        node.metrics.view_checks.inc_by(request.shards.len() as u64);
+        node.park_request(&request.shards, |check| check.shard, Shard::is_serving).await;
+        let views = (request.shards.iter())
+            .map(|check| async { node.get_served_shard(check.shard)?.get_set_view(&request, check).await });
+        Ok(join_all(views).await)
     });
     register_handler(node, server, |node, request: ReadLeaseRequest| async move {
         node.metrics.view_checks.inc();

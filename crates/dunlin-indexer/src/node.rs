@@ -63,6 +63,7 @@ pub(crate) struct Node {
     pub continuation_permits: Semaphore,
     pub builds: BuildLimiter,
     pub view_pacer: Mutex<ViewPacer>,
+    pub set_builds: crate::shard::set_view::SetBuildPacer,
     /// One permit per byte of input. Small merges have their own, so that they never wait for a large one.
     pub small_merge_permits: Semaphore,
     pub large_merge_permits: Semaphore,
@@ -127,6 +128,7 @@ impl Node {
             continuation_permits: Semaphore::new(MAX_DECODED_CONTINUATION_COUNT),
             builds: BuildLimiter::new(environment, config.max_build_bytes),
             view_pacer: Mutex::default(),
+            set_builds: Default::default(),
             small_merge_permits: Semaphore::new(config.max_merge_bytes as usize / 4),
             large_merge_permits: Semaphore::new(config.max_merge_bytes as usize),
             id_read_permits: Semaphore::new(MAX_READ_ID_COUNT as usize),

@@ -6,6 +6,7 @@
 mod compressed;
 mod index;
 mod payload;
+mod set_view;
 mod view;
 mod write;
 
@@ -14,6 +15,7 @@ pub use index::*;
 pub use payload::BatchPayload;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+pub use set_view::*;
 pub use view::*;
 pub use write::*;
 

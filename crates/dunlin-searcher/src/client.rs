@@ -1,5 +1,7 @@
 //! The entry point of searches on every indexer and searcher: resolves indexes and calls a root.
 
+mod wide_admission;
+
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -16,6 +18,7 @@ use dunlin_views::{Resolved, StaleIndex};
 use futures::FutureExt;
 use futures::future::join_all;
 
+use self::wide_admission::{MIN_WIDE_INDEX_COUNT, WideAdmission};
 use crate::config::RECENT_SPAN;
 use crate::departures::DepartureTracker;
 use crate::fetch::FETCH_GRACE_PERIOD;
@@ -30,7 +33,7 @@ use crate::peers::{AttemptError, Hedging, Peers};
 use crate::pinned::PointInTimeId;
 use crate::point_in_time::{rank_holders, validate_keep_alive};
 use crate::routing::compute_time_range;
-use crate::routing::{can_search_by_shard, hash_search_shape, select_root_unit};
+use crate::routing::{can_search_by_shard, compute_set_unit, hash_search_shape, select_root_unit};
 use crate::tasks::{TaskDescription, TasksRequest, send_tasks_request};
 use crate::topology::{Ranking, ReplicaPreference};
 use crate::{
@@ -56,6 +59,8 @@ pub struct SearchClient {
     /// The holders of points in time that were handed over.
     pub(crate) located_holders: Arc<BoundedCache<u64, Vec<NodeId>>>,
     pub(crate) departures: Arc<DepartureTracker>,
+    wide_admission: Arc<WideAdmission>,
+    min_set_index_count: usize,
     /// Dangling on an indexer.
     local_node: Weak<SearcherNode>,
 }
@@ -78,12 +83,13 @@ impl SearchClient {
         catalog: CatalogClient,
         config: SearcherConfig,
     ) -> Self {
-        Self::create_for_node(Peers::new(environment, membership, &config), catalog, Weak::new())
+        Self::create_for_node(Peers::new(environment, membership, &config), catalog, &config, Weak::new())
     }
 
     pub(crate) fn create_for_node(
         peers: Arc<Peers>,
         catalog: CatalogClient,
+        config: &SearcherConfig,
         local_node: Weak<SearcherNode>,
     ) -> Self {
         Self {
@@ -92,6 +98,8 @@ impl SearchClient {
             catalog,
             logged_versions: Arc::new(create_cache(1 << 18, |_| 0)),
             located_holders: Arc::new(create_cache(1 << 20, |_| 0)),
+            wide_admission: Arc::default(),
+            min_set_index_count: config.min_set_index_count,
             local_node,
         }
     }
@@ -137,6 +145,17 @@ impl SearchClient {
         let start_time = self.peers.environment.get_monotonic_time();
         let deadline = self.compute_deadline(options.timeout);
         let mut resolved = self.run_before_deadline(deadline, self.resolve_target(&target)).await?;
+        let _permit = match resolved.indexes.len() {
+            ..MIN_WIDE_INDEX_COUNT => None,
+            index_count => {
+                let admission = self.wide_admission.admit_search(
+                    &self.peers.environment,
+                    options.tenant.clone(),
+                    index_count,
+                );
+                Some(self.run_before_deadline(deadline, Box::pin(admission)).await?)
+            }
+        };
         let mut session = std::mem::take(&mut options.session);
         let (mut stale, mut pending_versions) =
             (self.list_known_stale_indexes(&resolved.indexes), HashMap::default());
@@ -383,7 +402,9 @@ impl SearchClient {
         let random = environment.generate_random_u64();
         let is_wide = can_search_by_shard(&metadata, &request, options, is_recent)
             && metadata[0].shards.len() >= MIN_WIDE_SHARD_COUNT;
+        let set_unit = (metadata.len() >= self.min_set_index_count).then(|| compute_set_unit(&metadata));
         let preference = match request.size {
+            _ if set_unit.is_some() => ReplicaPreference { local_node: None, search_hash: 0, random },
             // An aggregation's response is small, so the hop to the replica that has its results cached is cheap.
             0 if !is_wide => {
                 ReplicaPreference { local_node: None, search_hash: hash_search_shape(&request), random }
@@ -398,11 +419,13 @@ impl SearchClient {
             let topology = self.peers.topology.get_topology();
             // The root of a longer range caches a long view of every shard, so one unit's replicas take all of those.
             let fixed_preference = ReplicaPreference { local_node: None, search_hash: 0, random };
-            let unit = select_root_unit(
-                &topology,
-                &metadata,
-                if is_recent { &preference } else { &fixed_preference },
-            );
+            let unit = set_unit.unwrap_or_else(|| {
+                select_root_unit(
+                    &topology,
+                    &metadata,
+                    if is_recent { &preference } else { &fixed_preference },
+                )
+            });
             let Ranking { members, warm_count } = topology.rank_searchers(unit, &preference);
             let mut roots = self.order_candidates(members, warm_count);
             let mut root_unit = Some(unit);
@@ -429,8 +452,10 @@ impl SearchClient {
                 async move { self.call_root(root, &call).await }
             };
             // A searcher that is no replica would have to load all that it searches.
-            let has_warm_hedge =
-                warm_count > 1 && !is_wide && roots.first().is_some_and(|root| !self.peers.is_local(root));
+            let has_warm_hedge = warm_count > 1
+                && !is_wide
+                && set_unit.is_none()
+                && roots.first().is_some_and(|root| !self.peers.is_local(root));
             let hedging = Hedging::IfLate.enable_if(has_warm_hedge && is_recent && !options.wait_for_writes);
             self.peers.run_hedged(&roots, hedging, call_root).await
         };

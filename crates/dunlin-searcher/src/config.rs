@@ -18,6 +18,10 @@ pub struct SearcherConfig {
     pub reader_cache_bytes: u64,
     /// The budget of cached views.
     pub view_cache_bytes: u64,
+    /// The budget of the views of index sets, and of their segments' key filters.
+    pub set_cache_bytes: u64,
+    /// A search of this many indexes checks them as a set, which uses no read lease. See `journal/wide-searches.md`.
+    pub min_set_index_count: usize,
     /// The budget of the indexes that a searcher builds from segments.
     pub run_cache_bytes: u64,
     /// Builds each of them at its first use, on segments of any size. Tests turn it on to exercise them; it wastes
@@ -65,6 +69,7 @@ impl SearcherConfig {
             result_cache_bytes: derived_allowance_bytes / 3 + cache_bytes / 8,
             reader_cache_bytes: derived_allowance_bytes / 2 + cache_bytes / 8,
             view_cache_bytes: derived_allowance_bytes / 6,
+            set_cache_bytes: derived_allowance_bytes / 6 + cache_bytes / 6,
             run_cache_bytes: cache_bytes / 3,
             derived_allowance_bytes,
             ..Self::default()
@@ -78,6 +83,8 @@ impl Default for SearcherConfig {
             result_cache_bytes: 32 << 20,
             reader_cache_bytes: 48 << 20,
             view_cache_bytes: 16 << 20,
+            set_cache_bytes: 128 << 20,
+            min_set_index_count: 64,
             run_cache_bytes: 256 << 20,
             derived_allowance_bytes: 96 << 20,
             max_local_rows_per_core: 300_000,

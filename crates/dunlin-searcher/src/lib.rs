@@ -30,6 +30,7 @@ mod filters;
 mod hit_rows;
 mod holder_lookup;
 mod index_clauses;
+mod key_filters;
 mod leaf;
 mod load_meter;
 mod messages;

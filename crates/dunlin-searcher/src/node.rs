@@ -50,6 +50,8 @@ pub(crate) struct SearcherNode {
     pub background_loads: Arc<Semaphore>,
     /// By index and tenant, so that one tenant's overload makes no other wait.
     pub fan_outs: BoundedCache<(IndexUuid, u64), Arc<FanOut>>,
+    /// Its one permit is held while this root has key filters built.
+    pub filter_builds: Arc<Semaphore>,
     pub load_meter: LoadMeter,
     pub demands: SegmentDemands,
     pub points_in_time: PointsInTime,

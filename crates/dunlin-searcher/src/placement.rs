@@ -53,10 +53,11 @@ impl<'a> Placement<'a> {
         for part in &snapshot.parts {
             let place_segment =
                 rules.create_placer(table, &indexes[part.index as usize], part.shard, &part.segments);
+            let segments = part.selected.as_ref().unwrap_or(&part.segments);
             let segment_count =
-                part.segments.partition_point(|entry| entry.summary.time_range.end >= time_range.start);
+                segments.partition_point(|entry| entry.summary.time_range.end >= time_range.start);
             for (tasks, entries) in
-                [(&mut *tasks, &part.segments[..segment_count]), (&mut *announced, &part.announced[..])]
+                [(&mut *tasks, &segments[..segment_count]), (&mut *announced, &part.announced[..])]
             {
                 let entries = entries.iter().filter(|entry| {
                     entry.summary.time_range.overlaps(time_range) && !is_excluded(entry.summary.id)

@@ -4,6 +4,7 @@
 //! on a new one. A response that may lack anything has a failure or `timed_out`, and is returned only to a
 //! caller that allows partial results.
 
+mod by_set;
 mod by_shard;
 mod nested_terms;
 mod term_listing;
@@ -205,11 +206,22 @@ impl RootSearch<'_> {
                 return Ok(Resolved::Current(searched));
             }
         }
+        let mut restart_count = 0;
+        // The last restarts need committed views, which sets do not have.
+        while self.indexes.len() >= self.node.config.min_set_index_count
+            && restart_count < COMMITTED_RESTART_COUNT
+        {
+            match Box::pin(self.search_by_set()).await {
+                Err(error) if error.kind == ErrorKind::SegmentUnavailable => {
+                    self.wait_for_restart(&mut restart_count).await
+                }
+                searched => return searched,
+            }
+        }
         let view_timeout =
             VIEW_TIMEOUT.saturating_sub(environment.get_monotonic_time() - start_time).max(VIEW_TIMEOUT / 4);
         let mut view_start_time =
             if self.request.needs_term_listing() { TimeRange::ALL } else { self.time_range }.start;
-        let mut restart_count = 0;
         loop {
             let now = environment.get_monotonic_time();
             let request = SnapshotRequest {
@@ -222,10 +234,7 @@ impl RootSearch<'_> {
                     false => ViewRequirement::Recent,
                 },
                 may_use_lease: restart_count == 0,
-                // The shards that do answer need time too.
-                timeout: (self.deadline - now)
-                    .mul_f64(if self.options.allow_partial_results { 0.75 } else { 1.0 })
-                    .min(view_timeout),
+                timeout: self.compute_view_timeout().min(view_timeout),
             };
             let snapshot =
                 match self.ticket.measure_phase(Phase::View, self.node.views.acquire_snapshot(request)).await
@@ -248,17 +257,28 @@ impl RootSearch<'_> {
                 && (restart_count <= COMMITTED_RESTART_COUNT || now - start_time < VIEW_TIMEOUT);
             match search.search_snapshot(&snapshot, &stored_kinds, may_restart).await {
                 Err(error) if error.kind == ErrorKind::SegmentUnavailable && may_restart => {
-                    self.node.metrics.restarts.inc();
-                    // The first restart needs no delay: the view was merely overtaken by a merge.
-                    if restart_count > 0 {
-                        let delay = environment.apply_jitter(FIRST_RESTART_DELAY * (1 << restart_count));
-                        environment.sleep(delay.min(self.deadline - environment.get_monotonic_time())).await;
-                    }
-                    restart_count += 1;
+                    self.wait_for_restart(&mut restart_count).await
                 }
                 searched => return searched.map(Resolved::Current),
             }
         }
+    }
+
+    /// The shards that do answer need time too.
+    fn compute_view_timeout(&self) -> Duration {
+        let remaining_time = self.deadline - self.node.environment.get_monotonic_time();
+        remaining_time.mul_f64(if self.options.allow_partial_results { 0.75 } else { 1.0 })
+    }
+
+    async fn wait_for_restart(&self, restart_count: &mut u32) {
+        let environment = &self.node.environment;
+        self.node.metrics.restarts.inc();
+        // The first restart needs no delay: the view was merely overtaken by a merge.
+        if *restart_count > 0 {
+            let delay = environment.apply_jitter(FIRST_RESTART_DELAY * (1 << *restart_count));
+            environment.sleep(delay.min(self.deadline - environment.get_monotonic_time())).await;
+        }
+        *restart_count += 1;
     }
 
     /// With `may_restart`, fails with `SegmentUnavailable` rather than leave out a segment that a new view would replace.

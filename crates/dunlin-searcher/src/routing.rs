@@ -85,6 +85,15 @@ pub(crate) fn select_root_unit(
     units.chunk_by(UnitKey::eq).max_by_key(compute_score).map(|shards| shards[0]).unwrap_or_default()
 }
 
+/// The unit whose replicas are the roots for a set of many indexes, and so cache its views. It has no segments. It rarely
+/// changes when the set gains or loses an index.
+pub(crate) fn compute_set_unit(indexes: &[Arc<IndexMetadata>]) -> UnitKey {
+    UnitKey::new(
+        indexes.iter().map(|index| mix_hashes(index.uuid.0, 1)).min().map_or(0, |hash| mix_hashes(hash, 0)),
+        false,
+    )
+}
+
 /// No row of `indexes` outside this range affects the result. `kinds` are those of a `BoundRequest`. Without them the range
 /// is an estimate, since a dropped clause can change the operators of a query string.
 pub(crate) fn compute_time_range(

@@ -62,6 +62,7 @@ impl SearcherNode {
         self.views.register_handler(server);
         self.peers.membership.register_forwarding_handler::<dunlin_protocol::ViewRequest>(server);
         self.peers.membership.register_forwarding_handler::<dunlin_protocol::ReadChunksRequest>(server);
+        self.peers.membership.register_forwarding_handler::<dunlin_protocol::SetViewRequest>(server);
         self.peers.membership.register_forwarding_handler::<dunlin_protocol::GetRequest>(server);
         self.register_handler(server, |_, _: PingRequest| async { Ok(()) });
         self.register_handler(server, |node, request: RootRequest| async move {
@@ -72,6 +73,9 @@ impl SearcherNode {
         });
         self.register_handler(server, |node, request: LeafRequest| async move {
             node.serve_leaf_request(&request).await
+        });
+        self.register_handler(server, |node, request: crate::key_filters::KeyFilterRequest| {
+            node.serve_key_filter_request(request)
         });
         self.register_handler(server, |node, request: FetchRequest| async move {
             node.serve_fetch_request(request).await
@@ -119,6 +123,7 @@ impl SearcherNode {
     /// The memory of all caches of data that is derived from segments.
     fn count_derived_bytes(&self) -> u64 {
         self.results.as_ref().map_or(0, |results| results.weight())
+            + self.views.count_set_bytes()
             + self.reads.count_reader_bytes()
             + self.reads.column_indexes.count_bytes()
     }
@@ -158,6 +163,7 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
     loop {
         node.environment.sleep(REPORT_INTERVAL).await;
         node.remove_expired_points_in_time();
+        node.views.expire_index_sets();
         node.views
             .take_replaced_segments()
             .into_iter()
@@ -218,6 +224,7 @@ impl Searcher {
                 environment,
                 &peers.membership,
                 config.view_cache_bytes,
+                config.set_cache_bytes,
                 config.min_leased_check_rate,
                 config.view_lease,
             ),
@@ -232,6 +239,7 @@ impl Searcher {
             miss_counts: create_cache(1 << 20, |_| 0),
             background_loads: Arc::new(tokio::sync::Semaphore::new(16)),
             fan_outs: create_cache(1 << 20, |_| 128),
+            filter_builds: Arc::new(tokio::sync::Semaphore::new(1)),
             load_meter: LoadMeter::default(),
             demands: Default::default(),
             points_in_time: PointsInTime::default(),
@@ -244,7 +252,7 @@ impl Searcher {
         });
         node.register_handlers(server);
         node.views.announcement_handler.get_or_init(|| crate::prefetch::create_announcement_handler(&node));
-        let client = SearchClient::create_for_node(peers, catalog, Arc::downgrade(&node));
+        let client = SearchClient::create_for_node(peers, catalog, &node.config, Arc::downgrade(&node));
         let _tasks = [
             environment.spawn_guarded_task(run_periodic_work(node.clone())),
             environment.spawn_guarded_task(LocalReplicas::run_tasks(node.clone())),

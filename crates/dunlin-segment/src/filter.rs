@@ -121,7 +121,7 @@ fn select_index(hash: u64, count: usize) -> usize {
 
 /// One bit in each 32-bit word of a block, as in Parquet's split block filter.
 #[inline]
-fn compute_block_bits(hash: u64) -> [u32; 8] {
+pub(crate) fn compute_block_bits(hash: u64) -> [u32; 8] {
     const MULTIPLIERS: [u32; 8] = [
         0x47b6_137b,
         0x4497_4d91,

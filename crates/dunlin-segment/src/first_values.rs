@@ -73,12 +73,25 @@ pub fn record_first_values<'a>(
     mapping: &Mapping,
     rows: impl IntoIterator<Item = (&'a [u8], Timestamp)>,
 ) -> Result<FirstValues> {
+    inspect_first_values(known, mapping, rows, |_| ())
+}
+
+/// As [`record_first_values`], and also calls `visit_string` with each string of `rows`.
+pub fn inspect_first_values<'a>(
+    known: &FirstValues,
+    mapping: &Mapping,
+    rows: impl IntoIterator<Item = (&'a [u8], Timestamp)>,
+    mut visit_string: impl FnMut(&str),
+) -> Result<FirstValues> {
     let known_kinds = known.get_kinds();
     let (mut path_count, mut is_truncated) = (known_kinds.count_paths(), known_kinds.is_truncated());
     // Only values that change the table are kept, so the memory does not grow with `rows`.
     let (mut changed_kinds, mut values) = (HashMap::<String, PathKind>::default(), Vec::new());
     for (source, arrival_time) in rows.into_iter().filter(|(source, _)| !source.is_empty()) {
         visit_scalars(source, |path, Scalar { text, is_string }| {
+            if is_string {
+                visit_string(text);
+            }
             if path == TIMESTAMP_FIELD || is_truncated && path.len() > MAX_STORED_PATH_BYTES {
                 return;
             }

@@ -24,6 +24,7 @@ mod kernels;
 mod packed;
 mod raw_members;
 mod read;
+mod row_keys;
 mod section;
 mod shapes;
 
@@ -47,8 +48,8 @@ pub use document::{
 pub use dunlin_json::{parse_large_integer_part, scan_string, unescape_string};
 pub use filter::{FilterProbe, hash_client_id};
 pub use first_values::{
-    NovelRows, classify_string, load_detection_format, parse_iso_date, parse_template_date,
-    record_first_values,
+    NovelRows, classify_string, inspect_first_values, load_detection_format, parse_iso_date,
+    parse_template_date, record_first_values,
 };
 pub use index::{
     CodedColumn, ExactValue, IndexAccess, IndexBudget, IndexReader, LetterPairs, MAX_INDEXED_ROWS, RowFilter,
@@ -59,3 +60,4 @@ pub use raw_members::{decode_raw_key, list_first_raw_members, list_raw_members};
 pub use read::{
     ColumnId, ColumnInfo, FetchedRow, NumberTexts, RowGroup, RowMetadata, SegmentReader, verify_segment,
 };
+pub use row_keys::{append_string_keys, append_token_keys, may_have_key};

@@ -112,6 +112,7 @@ impl Settings {
         let is_distributed = random.draw_bool(0.5);
         let searcher = SearcherConfig {
             builds_indexes_eagerly: true,
+            min_set_index_count: if is_distributed { 2 } else { 64 },
             view_lease,
             result_cache_bytes: random.choose_value([0, 64 << 10, 8 << 20]),
             reader_cache_bytes: random.choose_value([16 << 10, 8 << 20]),

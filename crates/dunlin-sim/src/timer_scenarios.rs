@@ -2,6 +2,7 @@
 //! since its commits would hide a step that an idle shard omits.
 
 mod field_types;
+mod index_sets;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -60,6 +61,8 @@ pub enum TimerScenario {
     ConflictingIdErased,
     /// A field's first value decides its reading in every time range, through overwrites, merges and takeovers.
     FieldKeepsType,
+    /// Searches of 80 indexes, which skip buffered rows and segments by their keys, match exactly the live documents.
+    IndexSetMatchesModel,
 }
 
 /// Runs `scenario` on one indexer, with production's timers.
@@ -91,7 +94,7 @@ impl TimerScenario {
     fn get_promise(self) -> Promise {
         match self {
             Self::IdleIndexKeepsIds => Promise::NoDuplicate,
-            Self::FieldKeepsType => Promise::Correctness,
+            Self::FieldKeepsType | Self::IndexSetMatchesModel => Promise::Correctness,
             Self::CrashDuringDeletionWait
             | Self::DeletedIdErased
             | Self::DeletedIdErasedUnderWrites
@@ -106,12 +109,16 @@ impl TimerScenario {
         let (cluster, executor) = (&client.cluster, &client.cluster.executor);
         let has_handovers =
             matches!(self, Self::PointInTimeInRollingRestart | Self::PointInTimeInStoreOutage);
-        let searchers = std::iter::repeat_n(Role::Searcher, if has_handovers { 3 } else { 1 });
+        let searchers = std::iter::repeat_n(
+            Role::Searcher,
+            if has_handovers || self == Self::IndexSetMatchesModel { 3 } else { 1 },
+        );
         for role in [Role::Coordinator, Role::Indexer].into_iter().chain(searchers) {
             cluster.add_machine(role);
         }
         client.wait_until_ready().await?;
         match self {
+            Self::IndexSetMatchesModel => client.check_index_sets().await,
             Self::FieldKeepsType => client.check_field_types().await,
             Self::IdleIndexKeepsIds => {
                 let id_count = cluster.settings.indexer.id_window_threshold as usize * 41 / 40;

@@ -3,6 +3,9 @@
 //! Invariants: all indexes of one shard are read at one sequence number. A cached view may hold deleted
 //! documents, so it is searched only with the owner's answer, or with a read lease on its sequence number.
 
+mod index_set;
+mod key_filters;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -27,6 +30,8 @@ use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
+use self::index_set::SetCache;
+pub use self::index_set::{IndexSet, SetCheck, SetSelection};
 use crate::checks::CheckClass;
 use crate::leases::{LeaseTable, ReadLease, ViewKey};
 use crate::parking::ShardChecker;
@@ -88,6 +93,22 @@ pub struct SnapshotPart {
     pub announced: Vec<Arc<SegmentEntry>>,
     /// Why the shard gave no view. `segments` is then empty.
     pub failure: Option<Error>,
+    /// If set, the only ones of `segments` that can change the search's result, in the same order.
+    #[serde(skip)]
+    pub selected: Option<SegmentList>,
+}
+
+impl SnapshotPart {
+    fn new(index: u32, shard: ShardId, segments: SegmentList, first_values: FirstValues) -> Self {
+        Self { index, shard, segments, first_values, announced: Vec::new(), failure: None, selected: None }
+    }
+
+    fn from_failure(index: u32, shard: ShardId, error: &Error) -> Self {
+        Self {
+            failure: Some(error.clone()),
+            ..Self::new(index, shard, SegmentList::default(), FirstValues::default())
+        }
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -130,6 +151,7 @@ pub struct ViewCache {
     /// By the version of a table of kinds, the one view whose size includes it.
     charged_views: BoundedCache<u64, ViewKey>,
     leases: LeaseTable,
+    sets: SetCache,
     leased_view_count: Counter,
     /// Receives the announced segments of each lease renewal.
     pub announcement_handler: OnceLock<AnnouncementHandler>,
@@ -152,6 +174,10 @@ fn quantize_start_time(start_time: Timestamp, now: Timestamp, index: IndexUuid) 
 fn sort_segments(mut segments: Vec<Arc<SegmentEntry>>) -> SegmentList {
     segments.sort_by_key(|entry| Reverse((entry.summary.time_range.end, entry.summary.id)));
     segments.into()
+}
+
+fn estimate_entry_bytes(entry: &SegmentEntry) -> usize {
+    size_of::<SegmentEntry>() + 32 + entry.deletes.as_ref().map_or(0, |deletes| deletes.rows.len())
 }
 
 fn create_index_request(
@@ -183,12 +209,14 @@ impl ViewCache {
         environment: &Environment,
         membership: &Membership,
         cache_bytes: u64,
+        set_cache_bytes: u64,
         min_leased_check_rate: f64,
         view_lease: Duration,
     ) -> Arc<Self> {
         Arc::new(Self {
             checker: ShardChecker::new(environment, membership),
             announcement_handler: OnceLock::new(),
+            sets: SetCache::new(set_cache_bytes),
             leases: LeaseTable::new(min_leased_check_rate),
             leased_view_count: environment.register_metric(
                 "leased_views",
@@ -275,12 +303,8 @@ impl ViewCache {
                     && base.check_time >= clock_stop_time
                     && base.metadata_version <= request.indexes[index as usize].version;
                 is_current.then(|| SnapshotPart {
-                    index,
-                    shard,
-                    segments: base.segments.clone(),
-                    first_values: base.first_values.clone(),
                     announced: base.announced.clone(),
-                    failure: None,
+                    ..SnapshotPart::new(index, shard, base.segments.clone(), base.first_values.clone())
                 })
             };
             if cached_sequence >= session_sequence
@@ -321,12 +345,8 @@ impl ViewCache {
                             .push(StaleIndex { index, current_version: Some(update.metadata_version) });
                     }
                     Some((segments, first_values)) => parts.push(SnapshotPart {
-                        index,
-                        shard,
-                        segments,
-                        first_values,
                         announced: update.announced.clone(),
-                        failure: None,
+                        ..SnapshotPart::new(index, shard, segments, first_values)
                     }),
                 }
             }
@@ -336,14 +356,7 @@ impl ViewCache {
             })
         });
         checked.unwrap_or_else(|error| {
-            let create_empty_part = |&index: &u32| SnapshotPart {
-                index,
-                shard,
-                segments: SegmentList::default(),
-                first_values: FirstValues::default(),
-                announced: Vec::new(),
-                failure: Some(error.clone()),
-            };
+            let create_empty_part = |&index: &u32| SnapshotPart::from_failure(index, shard, &error);
             Resolved::Current((session_sequence, indexes.iter().map(create_empty_part).collect()))
         })
     }
@@ -419,14 +432,7 @@ impl ViewCache {
             }
             (SegmentListUpdate::Full(segments), _) => (sort_segments(segments.clone()), None),
             (SegmentListUpdate::Delta { upserted, removed }, _) => {
-                let mut queue = self.replaced_segments.lock();
-                let room = MAX_REPLACED_COUNT.saturating_sub(queue.len());
-                queue.extend(removed.iter().take(room).map(|id| (check_time + REPLACED_RETENTION, *id)));
-                drop(queue);
-                let replaced: HashSet<_> =
-                    upserted.iter().map(|entry| &entry.summary.id).chain(removed).collect();
-                let kept = get_base()?.segments.iter().filter(|entry| !replaced.contains(&entry.summary.id));
-                (sort_segments(upserted.iter().chain(kept).cloned().collect()), None)
+                (self.apply_delta(&get_base()?.segments, upserted, removed, check_time), None)
             }
         };
         let is_newer = latest.is_none_or(|latest| {
@@ -435,12 +441,8 @@ impl ViewCache {
                 || (latest.sequence, latest.version) == (sequence, update.version) && latest.announced.len() < update.announced.len()
         });
         if is_newer {
-            let get_entry_size = |entry: &Arc<SegmentEntry>| {
-                size_of::<SegmentEntry>()
-                    + 32
-                    + entry.deletes.as_ref().map_or(0, |deletes| deletes.rows.len())
-            };
-            let memory_size = memory_size.unwrap_or_else(|| segments.iter().map(get_entry_size).sum());
+            let memory_size =
+                memory_size.unwrap_or_else(|| segments.iter().map(|entry| estimate_entry_bytes(entry)).sum());
             let segments = segments.clone();
             self.views.insert(
                 key,
@@ -458,6 +460,22 @@ impl ViewCache {
             );
         }
         Ok(Some((segments, first_values)))
+    }
+
+    fn apply_delta(
+        &self,
+        base: &SegmentList,
+        upserted: &[Arc<SegmentEntry>],
+        removed: &[SegmentId],
+        check_time: MonotonicTime,
+    ) -> SegmentList {
+        let mut queue = self.replaced_segments.lock();
+        let room = MAX_REPLACED_COUNT.saturating_sub(queue.len());
+        queue.extend(removed.iter().take(room).map(|id| (check_time + REPLACED_RETENTION, *id)));
+        drop(queue);
+        let replaced: HashSet<_> = upserted.iter().map(|entry| &entry.summary.id).chain(removed).collect();
+        let kept = base.iter().filter(|entry| !replaced.contains(&entry.summary.id));
+        sort_segments(upserted.iter().chain(kept).cloned().collect())
     }
 
     /// The bytes of `values` that count for the view `key`. Thousands of indexes may share their kinds.

@@ -14,7 +14,7 @@ use crate::state::{LARGE_BUFFER_BYTES, ShardState};
 /// Indexes with less in their buffers are built in batches, since a pool job costs as much as a few rows.
 const MAX_BATCHED_INDEX_BYTES: usize = 32 << 10;
 /// A batch takes a few milliseconds, during which a search of any of its indexes waits.
-const BATCH_INDEX_COUNT: usize = 64;
+pub(super) const BATCH_INDEX_COUNT: usize = 64;
 /// A request refreshes up to this many indexes one by one, which for small buffers needs no pool thread.
 const MAX_UNBATCHED_INDEX_COUNT: usize = 16;
 
@@ -51,14 +51,17 @@ impl Shard {
         try_join_all(uuids.into_iter().map(|uuid| self.refresh_index(uuid, urgency))).await.map(drop)
     }
 
-    async fn refresh_in_batches(self: &Arc<Self>, uuids: Vec<IndexUuid>, urgency: Urgency) -> Result<()> {
-        let (small_indexes, large_indexes): (Vec<_>, Vec<_>) = {
-            let state = self.state.lock();
-            let is_small = |uuid: &IndexUuid| {
-                state.indexes.get(uuid).is_some_and(|index| index.buffer.byte_count < MAX_BATCHED_INDEX_BYTES)
-            };
-            uuids.into_iter().partition(is_small)
+    /// Returns those of `uuids` that can be built in batches, and the others.
+    pub(super) fn partition_small_buffers(&self, uuids: Vec<IndexUuid>) -> (Vec<IndexUuid>, Vec<IndexUuid>) {
+        let state = self.state.lock();
+        let is_small = |uuid: &IndexUuid| {
+            state.indexes.get(uuid).is_some_and(|index| index.buffer.byte_count < MAX_BATCHED_INDEX_BYTES)
         };
+        uuids.into_iter().partition(is_small)
+    }
+
+    async fn refresh_in_batches(self: &Arc<Self>, uuids: Vec<IndexUuid>, urgency: Urgency) -> Result<()> {
+        let (small_indexes, large_indexes) = self.partition_small_buffers(uuids);
         let batches: Vec<_> = large_indexes
             .chunks(1)
             .chain(small_indexes.chunks(BATCH_INDEX_COUNT))
@@ -66,7 +69,7 @@ impl Shard {
             .collect();
         let refresh_batch = |mut uuids: Vec<IndexUuid>| async move {
             if uuids.len() > 1 {
-                uuids = self.refresh_together(uuids, urgency).await?;
+                uuids = self.refresh_together(uuids, urgency, None).await?;
             }
             self.refresh_each(uuids, urgency).await
         };
@@ -74,11 +77,12 @@ impl Shard {
         refreshes.buffer_unordered(self.node.environment.get_core_count()).try_collect().await
     }
 
-    /// Refreshes indexes with one pool job. Returns those that it left out: they are locked, or have deletes.
-    async fn refresh_together(
+    /// Refreshes indexes with one pool job, in the share of `tenant`. Returns those that it left out: they are locked, or have deletes.
+    pub(super) async fn refresh_together(
         self: &Arc<Self>,
         mut uuids: Vec<IndexUuid>,
         urgency: Urgency,
+        tenant: Option<u64>,
     ) -> Result<Vec<IndexUuid>> {
         let _permit = self.acquire_build_permit(0, urgency).await;
         let (mut guards, mut builds) = (Vec::new(), Vec::new());
@@ -117,7 +121,12 @@ impl Shard {
             builds.iter().flat_map(|(.., jobs)| jobs).for_each(BuildJob::prefetch_sources);
             builds.into_iter().map(build_index).collect::<Result<Vec<_>>>()
         };
-        let refreshes = self.node.environment.run_on_cpu_pool(CpuPriority::Foreground, build_all).await??;
+        let refreshes = match tenant {
+            Some(tenant) => {
+                self.node.environment.run_tenant_job(CpuPriority::Foreground, tenant, build_all).await??
+            }
+            None => self.node.environment.run_on_cpu_pool(CpuPriority::Foreground, build_all).await??,
+        };
         let mut state = self.state.lock();
         let (changes, _removed_writes): (Vec<_>, Vec<_>) =
             refreshes.into_iter().filter_map(|refresh| self.apply_refresh(&mut state, refresh)).unzip();

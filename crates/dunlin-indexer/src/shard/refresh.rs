@@ -39,7 +39,7 @@ const MAX_INLINE_BUILD_BYTES: usize = 64 << 10;
 /// Grouping this many superseded rows takes about a millisecond.
 const MAX_INLINE_DELETE_COUNT: usize = 16_384;
 /// With this much in its buffer, an index that was searched lately is refreshed ahead of the next search.
-const PREBUILD_BYTES: usize = 256 << 10;
+pub(super) const PREBUILD_BYTES: usize = 256 << 10;
 /// A smaller index keeps late rows with the others: another series of segments would cost more than it saves.
 const MIN_ROWS_FOR_ARRIVAL_CLASSES: u64 = 100_000;
 

@@ -10,6 +10,7 @@ use dunlin_protocol::{
 };
 
 use super::Shard;
+use crate::state::views::Views;
 
 impl Shard {
     pub(crate) async fn get_view(self: &Arc<Self>, request: &ShardViewRequest) -> Result<ShardView> {
@@ -21,10 +22,7 @@ impl Shard {
         let is_visible = {
             let mut views = self.views.lock();
             views.record_searches(&request.indexes, now);
-            let is_visible = request.requirement == ViewRequirement::Recent
-                && now - views.complete_time <= self.node.config.refresh_interval * 2
-                && views.complete_time >= self.node.environment.get_clock_stop_time()
-                && views.sequence >= request.minimum_sequence;
+            let is_visible = self.is_visible(&views, request.requirement, request.minimum_sequence, now);
             if is_visible && let Ok(view) = views.create_view(&request.indexes) {
                 // A release advances past the durable sequence number, after it has stopped serving.
                 return self.check_lease(now).map(|()| view);
@@ -35,6 +33,32 @@ impl Shard {
             true => Box::pin(self.refresh_view(&request.indexes)).await,
             false => Box::pin(self.get_newest_view(request, now)).await,
         }
+    }
+
+    /// Whether a request that arrived at `now` can be answered at the visible sequence number.
+    pub(super) fn is_visible(
+        &self,
+        views: &Views,
+        requirement: ViewRequirement,
+        minimum_sequence: SequenceNumber,
+        now: MonotonicTime,
+    ) -> bool {
+        requirement == ViewRequirement::Recent
+            && now - views.complete_time <= self.node.config.refresh_interval * 2
+            && views.complete_time >= self.node.environment.get_clock_stop_time()
+            && views.sequence >= minimum_sequence
+    }
+
+    /// As [`Self::reveal_acknowledged_writes`], for a session that has seen `minimum_sequence`.
+    pub(super) async fn reveal_sequence(
+        &self,
+        minimum_sequence: SequenceNumber,
+        arrival_time: MonotonicTime,
+    ) -> Result<()> {
+        if minimum_sequence > self.get_durable_sequence() {
+            return Err(self.explain_token(minimum_sequence).await);
+        }
+        self.reveal_acknowledged_writes(arrival_time).await
     }
 
     /// Reveals at least the writes that were acknowledged before `arrival_time`.
@@ -49,10 +73,7 @@ impl Shard {
         request: &ShardViewRequest,
         arrival_time: MonotonicTime,
     ) -> Result<ShardView> {
-        if request.minimum_sequence > self.get_durable_sequence() {
-            return Err(self.explain_token(request.minimum_sequence).await);
-        }
-        self.reveal_acknowledged_writes(arrival_time).await?;
+        self.reveal_sequence(request.minimum_sequence, arrival_time).await?;
         match request.requirement {
             ViewRequirement::Committed => self.get_committed_view(&request.indexes).await,
             _ => self.refresh_view(&request.indexes).await,

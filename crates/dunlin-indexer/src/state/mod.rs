@@ -390,7 +390,7 @@ impl ShardState {
             }
             index.settings = settings;
         }
-        self.views.lock().lists.entry(uuid).or_default().metadata_version = index.settings.version;
+        self.views.lock().lists.entry(uuid).or_default().set_metadata_version(index.settings.version);
     }
 
     fn buffer_writes(&mut self, record: BufferedWrites, tenant: u64, now: MonotonicTime) {

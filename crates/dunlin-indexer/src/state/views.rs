@@ -3,6 +3,8 @@
 //! Invariant: the list of an index holds no operation above `sequence`. It holds all up to `sequence`
 //! unless `first_unrefreshed` is at or below it, and then it is not served.
 
+pub(crate) mod sets;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,7 +43,7 @@ pub(crate) struct ListChange {
 
 #[derive(Default)]
 pub(crate) struct SegmentList {
-    pub metadata_version: u64,
+    metadata_version: u64,
     /// The last sequence number of the oldest record that is still buffered.
     pub first_unrefreshed: Option<SequenceNumber>,
     /// Set within `SEARCH_MEMORY` of a search.
@@ -55,6 +57,7 @@ pub(crate) struct SegmentList {
     first_values: FirstValues,
     /// `version` after the last change of `first_values`.
     first_values_version: u64,
+    buffer_keys: Option<Box<sets::BufferKeys>>,
 }
 
 #[derive(Default)]
@@ -64,7 +67,9 @@ struct SearchActivity {
     /// The mean time between view checks.
     check_interval: Duration,
     lease_time: Option<MonotonicTime>,
-    /// The list's most recent changes, oldest first. `None` is one of the first values.
+    /// The last check of a set of indexes that found this one changed.
+    set_check_time: Option<MonotonicTime>,
+    /// The list's most recent changes, oldest first. `None` is one of the first values or of `metadata_version`.
     changed_keys: VecDeque<Option<EntryKey>>,
 }
 
@@ -73,6 +78,12 @@ impl SegmentList {
     pub(crate) fn was_searched(&self, search_count: usize, period: Duration, now: MonotonicTime) -> bool {
         let time = self.searches.as_ref().and_then(|searches| searches.times[search_count - 1]);
         time.is_some_and(|time| now - time <= period)
+    }
+
+    pub(crate) fn set_metadata_version(&mut self, version: u64) {
+        if std::mem::replace(&mut self.metadata_version, version) != version {
+            self.record_change(None);
+        }
     }
 
     pub(crate) fn is_being_searched(&self) -> bool {
@@ -157,6 +168,9 @@ impl Views {
     pub(crate) fn apply_change(&mut self, mut change: ListChange) {
         let Some(list) = self.lists.get_mut(&change.index) else { return };
         list.first_unrefreshed = change.first_unrefreshed;
+        let is_buffered =
+            |keys: &sets::BufferKeys| change.first_unrefreshed.is_some_and(|first| first <= keys.sequence);
+        list.buffer_keys.take_if(|keys| change.first_values.is_some() || !is_buffered(keys));
         if let Some(first_values) = change.first_values {
             list.record_change(None);
             (list.first_values, list.first_values_version) = (first_values, list.version);
@@ -205,20 +219,26 @@ impl Views {
     pub(crate) fn forget_old_searches(&mut self, now: MonotonicTime) {
         self.searched_indexes.retain(|index| {
             let Some(list) = self.lists.get_mut(index) else { return false };
-            if !list.was_searched(1, SEARCH_MEMORY, now) {
+            let set_check_time = list.searches.as_ref().and_then(|searches| searches.set_check_time);
+            if !list.was_searched(1, SEARCH_MEMORY, now)
+                && set_check_time.is_none_or(|time| now - time > SEARCH_MEMORY)
+            {
                 list.searches = None;
             }
             list.is_being_searched()
         });
     }
 
+    fn start_search_activity(&mut self, index: IndexUuid) -> Option<&mut SearchActivity> {
+        Some(self.lists.get_mut(&index)?.searches.get_or_insert_with(|| {
+            self.searched_indexes.insert(index);
+            Box::default()
+        }))
+    }
+
     pub(crate) fn record_searches(&mut self, requests: &[IndexViewRequest], now: MonotonicTime) {
         for request in requests {
-            let Some(list) = self.lists.get_mut(&request.index) else { continue };
-            let searches = list.searches.get_or_insert_with(|| {
-                self.searched_indexes.insert(request.index);
-                Box::default()
-            });
+            let Some(searches) = self.start_search_activity(request.index) else { continue };
             let longest = BUSY_CHECK_INTERVAL * 8;
             searches.check_interval = searches.times[0]
                 .map_or(longest, |time| (searches.check_interval * 15 + (now - time).min(longest)) / 16);

@@ -6,6 +6,7 @@ mod deletion;
 pub(crate) mod field;
 mod index_names;
 pub(crate) mod inferred;
+mod key_condition;
 pub(crate) mod node;
 pub(crate) mod pattern;
 pub(crate) mod predicate;

@@ -213,6 +213,7 @@ pub fn run_search<'a>(
             _ => vec![TimeRange::ALL],
         }
     };
+    let condition = plan.derive_key_condition();
     let is_plain = matches!(access, Access::Plain);
     for (segment, time_range) in segments.iter().flat_map(|segment| {
         if is_plain { vec![TimeRange::ALL] } else { list_parts(segment) }
@@ -259,6 +260,13 @@ pub fn run_search<'a>(
                 }
             }
         };
+        // As in a search of many indexes.
+        if !is_plain && !condition.accepts_all() {
+            let filter = segment.reader.build_key_filter(&segment.built.bytes)?;
+            if !condition.is_satisfied(|key| dunlin_segment::may_have_key(&filter, key)) {
+                continue;
+            }
+        }
         merged.merge(&partial, &request)?;
     }
     let result = merged.finalize(&request)?;

@@ -19,3 +19,4 @@ mod oracle_sort;
 mod oracle_values;
 mod patterns;
 mod properties;
+mod row_keys;

@@ -1,0 +1,173 @@
+//! View checks for sets of many indexes. A check builds no segment of buffered rows that cannot match its search: it
+//! tests their row keys instead, which it computes once for each row. See `journal/wide-searches.md`.
+//!
+//! Invariants: an index is served without a refresh only if its visible buffered writes delete nothing, change no first
+//! value, and have no row that satisfies the condition. Computing keys and building segments run on the CPU pool, in the
+//! tenant's share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dunlin_core::{CpuPriority, IndexUuid, MonotonicTime, Result, SequenceNumber};
+use dunlin_protocol::{SetViewRequest, ShardSetRequest, ShardSetView};
+use dunlin_schema::{FirstValues, Mapping};
+use dunlin_segment::{append_string_keys, inspect_first_values};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::Shard;
+use super::refresh::{PREBUILD_BYTES, Urgency};
+use crate::state::index::BufferedWrites;
+use crate::state::views::sets::{KeyUpdate, PendingWork};
+
+/// The indexes of one pool job, which takes a few milliseconds.
+const BATCH_INDEX_COUNT: usize = 128;
+/// Each such segment costs about 100 µs to build, commit and merge, so set checks add at most 40% of a core's work.
+const BUILD_INTERVAL_PER_CORE: Duration = Duration::from_micros(250);
+const BUILD_BURST: Duration = Duration::from_secs(4);
+/// After this many refreshes that advances have overtaken, the next advances build the indexes first.
+const MAX_OVERTAKEN_COUNT: u32 = 3;
+
+/// Bounds the rate at which set checks make a node build segments. They wait in the order of their arrival.
+#[derive(Default)]
+pub(crate) struct SetBuildPacer {
+    /// The time at which the builds so far have used up their budget.
+    budget_time: tokio::sync::Mutex<MonotonicTime>,
+}
+
+/// The visible buffered rows of one index above the sequence number of its known keys.
+struct KeyJob {
+    update: KeyUpdate,
+    records: Vec<BufferedWrites>,
+    first_values: FirstValues,
+    mapping: Arc<Mapping>,
+}
+
+impl KeyJob {
+    fn compute_keys(self) -> Result<KeyUpdate> {
+        let Self { mut update, records, first_values, mapping } = self;
+        let Some(keys) = &mut update.keys else { return Ok(update) };
+        let rows = records.iter().flat_map(|record| {
+            let rows = record.get_writes().rows.iter().filter(|row| row.sequence > update.start_sequence);
+            rows.map(|row| (record.get_bytes(&row.source), record.get_arrival_time(row)))
+        });
+        if inspect_first_values(&first_values, &mapping, rows, |text| append_string_keys(text, keys))?
+            != first_values
+        {
+            update.keys = None;
+        }
+        Ok(update)
+    }
+}
+
+impl Shard {
+    pub(crate) async fn get_set_view(
+        self: &Arc<Self>,
+        request: &SetViewRequest,
+        check: &ShardSetRequest,
+    ) -> Result<ShardSetView> {
+        if self.views.lock().history_end.is_some_and(|end| check.start_time <= end) {
+            self.wait_for_history().await?;
+        }
+        let arrival_time = self.node.get_time();
+        self.confirm_lease_at(arrival_time).await?;
+        if !self.is_visible(&self.views.lock(), request.requirement, check.minimum_sequence, arrival_time) {
+            self.reveal_sequence(check.minimum_sequence, arrival_time).await?;
+        }
+        let (mut refresh_count, mut key_permit) = (0, None);
+        loop {
+            let result = self.views.lock().create_set_view(check, &request.condition, self.node.get_time());
+            // As in `refresh_view`.
+            self.confirm_lease_at(self.node.get_time()).await?;
+            let PendingWork { unknown_indexes, stale_indexes } = match result {
+                Ok(view) => return Ok(view),
+                Err(work) => work,
+            };
+            if unknown_indexes.is_empty() {
+                key_permit = None;
+                refresh_count += 1;
+                if refresh_count > MAX_OVERTAKEN_COUNT {
+                    self.views.lock().request_prebuilds(&stale_indexes, self.node.get_time());
+                }
+                self.refresh_for_set(stale_indexes, request.tenant).await?;
+            } else if key_permit.is_none() {
+                // Another check may be computing the same keys.
+                key_permit = Some(self.key_lock.lock().await);
+            } else {
+                self.compute_buffer_keys(&unknown_indexes, request.tenant).await?;
+            }
+        }
+    }
+
+    /// One shard of the node at a time, so that each is likely to finish between two of its advances.
+    async fn refresh_for_set(self: &Arc<Self>, mut uuids: Vec<IndexUuid>, tenant: u64) -> Result<()> {
+        self.seed_for_view(&uuids).await?;
+        let environment = &self.node.environment;
+        let mut budget_time = self.node.set_builds.budget_time.lock().await;
+        environment.sleep_until(*budget_time - BUILD_BURST).await;
+        {
+            let views = self.views.lock();
+            uuids.retain(|uuid| views.needs_refresh(*uuid));
+        }
+        let cost = BUILD_INTERVAL_PER_CORE * uuids.len() as u32 / environment.get_core_count() as u32;
+        *budget_time = self.node.get_time().max(*budget_time) + cost;
+        let (small_indexes, others) = self.partition_small_buffers(uuids);
+        let refresh_batch =
+            |uuids: Vec<IndexUuid>| self.refresh_together(uuids, Urgency::Advance, Some(tenant));
+        let batches: Vec<_> =
+            small_indexes.chunks(super::batch_refresh::BATCH_INDEX_COUNT).map(<[_]>::to_vec).collect();
+        let remaining: Vec<Vec<IndexUuid>> = stream::iter(batches)
+            .map(refresh_batch)
+            .buffer_unordered(environment.get_core_count())
+            .try_collect()
+            .await?;
+        // These may wait for the store or for another refresh, which must not delay other shards.
+        drop(budget_time);
+        let remaining = others.into_iter().chain(remaining.into_iter().flatten());
+        let refreshes = stream::iter(remaining).map(|uuid| self.refresh_index(uuid, Urgency::Advance));
+        refreshes.buffer_unordered(environment.get_core_count() * 2).try_collect().await
+    }
+
+    async fn compute_buffer_keys(&self, uuids: &[IndexUuid], tenant: u64) -> Result<()> {
+        let compute_batch = |uuids: Vec<IndexUuid>| async move {
+            let jobs = self.create_key_jobs(&uuids);
+            let compute_all = move || jobs.into_iter().map(KeyJob::compute_keys).collect::<Result<Vec<_>>>();
+            // The job holds no lock of an index, so it can have the lowest priority.
+            let updates =
+                self.node.environment.run_tenant_job(CpuPriority::Background, tenant, compute_all).await??;
+            self.views.lock().add_buffer_keys(updates);
+            Ok(())
+        };
+        let batches: Vec<_> = uuids.chunks(BATCH_INDEX_COUNT).map(<[_]>::to_vec).collect();
+        stream::iter(batches)
+            .map(compute_batch)
+            .buffer_unordered(self.node.environment.get_core_count())
+            .try_collect()
+            .await
+    }
+
+    fn create_key_jobs(&self, uuids: &[IndexUuid]) -> Vec<KeyJob> {
+        let state = self.state.lock();
+        state.prefetch_indexes(uuids.iter());
+        let views = self.views.lock();
+        let create_job = |uuid: &IndexUuid| {
+            let (index, mut update) = (state.indexes.get(uuid)?, views.create_key_update(*uuid)?);
+            let is_new =
+                |sequence: SequenceNumber| sequence > update.start_sequence && sequence <= update.sequence;
+            let mut records = Vec::new();
+            if index.buffer.superseded_sequences.is_empty() && index.buffer.byte_count < PREBUILD_BYTES {
+                records.extend(
+                    index.buffer.records.iter().filter(|record| is_new(record.last_sequence)).cloned(),
+                );
+            } else {
+                update.keys = None;
+            }
+            Some(KeyJob {
+                update,
+                records,
+                first_values: index.first_values.clone(),
+                mapping: index.settings.mapping.clone(),
+            })
+        };
+        uuids.iter().filter_map(create_job).collect()
+    }
+}

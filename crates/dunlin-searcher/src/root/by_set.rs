@@ -1,0 +1,98 @@
+//! Searches a set of many indexes with one view check per shard, and visits only the segments whose row keys allow a
+//! match. See `journal/wide-searches.md`.
+//!
+//! Invariant: the views were checked with a condition that covers the one of the request, as it is bound to the stored
+//! kinds of those views.
+
+use std::sync::Arc;
+
+use dunlin_core::{ErrorKind, Result, TimeRange};
+use dunlin_protocol::{KeyCondition, ViewRequirement};
+use dunlin_query::{BoundRequest, SearchPlan};
+use dunlin_scheduler::Phase;
+use dunlin_schema::FieldKinds;
+use dunlin_views::{Resolved, SetCheck, SetSelection};
+
+use super::RootSearch;
+use crate::SearchResponse;
+use crate::leaf::create_step_options;
+
+/// The stored kinds of a set, and what follows from them.
+struct SetBinding {
+    stored_kinds: Vec<Arc<FieldKinds>>,
+    /// An error counts only if the kinds turn out to be current.
+    bound: Result<BoundRequest>,
+    condition: KeyCondition,
+}
+
+impl RootSearch<'_> {
+    fn bind_set(&self, stored_kinds: Vec<Arc<FieldKinds>>) -> Result<SetBinding> {
+        let bound = self.bind_request(&stored_kinds);
+        let derive_condition = |BoundRequest { request, kinds }: &BoundRequest| {
+            if request.needs_statistics() || request.needs_term_listing() {
+                return Ok(KeyCondition::accept_all());
+            }
+            let limits = &self.ticket.limits;
+            let conditions = request.group_indexes(self.indexes, kinds).map(|(request, schema, _)| {
+                Ok(SearchPlan::compile_within(&request, schema, Some(limits))?.derive_key_condition())
+            });
+            let conditions = limits
+                .run_step(create_step_options(self.ticket, false), || conditions.collect::<Result<Vec<_>>>());
+            conditions.map(KeyCondition::create_union)
+        };
+        let condition = match bound.as_ref().map_err(Clone::clone).and_then(derive_condition) {
+            Err(error) if error.kind == ErrorKind::Preempted => return Err(error),
+            // The search reports the error if it recurs.
+            condition => condition.unwrap_or_else(|_| KeyCondition::accept_all()),
+        };
+        Ok(SetBinding { stored_kinds, bound, condition })
+    }
+
+    /// Fails with `SegmentUnavailable` rather than leave out a segment that a new view would replace.
+    pub(super) async fn search_by_set(&self) -> Result<Resolved<(SearchResponse, u32)>> {
+        let RootSearch { node, ticket, indexes, options, .. } = *self;
+        let mut start_time =
+            if self.request.needs_term_listing() { TimeRange::ALL } else { self.time_range }.start;
+        let mut set = node.views.open_index_set(indexes, start_time);
+        let mut binding = self.bind_set(set.merge_field_kinds())?;
+        let mut condition = binding.condition.clone();
+        for check_count in 1.. {
+            let check = SetCheck {
+                tenant: ticket.get_tenant(),
+                session: &options.session,
+                requirement: if options.wait_for_writes {
+                    ViewRequirement::Acknowledged
+                } else {
+                    ViewRequirement::Recent
+                },
+                condition: &condition,
+                timeout: self.compute_view_timeout(),
+            };
+            match ticket.measure_phase(Phase::View, set.check_views(&check)).await {
+                Resolved::Stale(indexes) => return Ok(Resolved::Stale(indexes)),
+                Resolved::Current(true) => binding = self.bind_set(set.merge_field_kinds())?,
+                Resolved::Current(false) => {}
+            }
+            let search = self.with_binding(binding.bound.as_ref().map_err(Clone::clone)?);
+            if search.time_range.start < start_time {
+                start_time = TimeRange::ALL.start;
+                set = node.views.open_index_set(indexes, start_time);
+                binding = self.bind_set(set.merge_field_kinds())?;
+            } else if condition.covers_condition(&binding.condition) {
+                let time_range =
+                    if search.request.needs_term_listing() { TimeRange::ALL } else { search.time_range };
+                let SetSelection { snapshot, unfiltered, pair_count } =
+                    set.select_segments(&binding.condition, time_range);
+                node.start_filter_builds(ticket, indexes, &unfiltered, search.request);
+                let (response, call_count) =
+                    search.search_snapshot(&snapshot, &binding.stored_kinds, true).await?;
+                return Ok(Resolved::Current((
+                    SearchResponse { shard_count: pair_count, ..response },
+                    call_count,
+                )));
+            }
+            condition = if check_count < 3 { binding.condition.clone() } else { KeyCondition::accept_all() };
+        }
+        unreachable!("a check that accepts all rows covers every condition")
+    }
+}

@@ -1,0 +1,501 @@
+//! The views of a set of many indexes: one cached entry and one check for each shard. See `journal/wide-searches.md`.
+//!
+//! Invariants: all indexes of one shard are read at one sequence number. A cached entry may lack buffered rows that an
+//! earlier search did not need, so it is searched only after a check with the search's own condition, never under a lease.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dunlin_core::limits::VIEW_TIMEOUT;
+use dunlin_core::{
+    Epoch, Error, ErrorKind, HashMap, IndexUuid, MonotonicTime, Result, SegmentId, SequenceNumber,
+    SessionToken, ShardId, TimeRange, Timestamp, format_error,
+};
+use dunlin_protocol::{
+    IndexMetadata, IndexView, KeyCondition, SegmentListUpdate, SetViewRequest, ShardSetRequest, ShardSetView,
+    ShardViewRequest, ViewRequirement,
+};
+use dunlin_schema::{FieldKinds, FirstValues};
+use dunlin_segment::may_have_key;
+use futures::future::{join_all, select_all};
+use parking_lot::Mutex;
+
+use super::key_filters::{FilterSlot, KeyFilters};
+use super::{
+    MINUTE, Resolved, SegmentList, Snapshot, SnapshotPart, StaleIndex, VIEW_SPANS, ViewCache,
+    estimate_entry_bytes, quantize_start_time, sort_segments,
+};
+use crate::checks::CheckClass;
+
+/// An entry that no search has used for this long is dropped.
+const SET_RETENTION: Duration = Duration::from_secs(600);
+/// Older segments get no key filter: id directories cover them.
+const FILTERED_SPAN: Timestamp = 65 * MINUTE;
+/// An owner that answers may need this long for the buffers of a first check.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// One index on one shard.
+#[derive(Default)]
+struct SetPart {
+    metadata_version: u64,
+    segments: SegmentList,
+    /// Parallel to `segments`. `None` for one that gets no key filter.
+    slots: Box<[Option<Arc<FilterSlot>>]>,
+    first_values: FirstValues,
+    memory_size: u64,
+}
+
+/// The indexes of one set on one shard. All lists are parallel.
+#[derive(Clone)]
+struct ShardSet {
+    start_time: Timestamp,
+    epoch: Epoch,
+    indexes: Arc<[IndexUuid]>,
+    versions: Arc<[u64]>,
+    parts: Vec<Arc<SetPart>>,
+    memory_size: u64,
+}
+
+/// The shard, a hash of its indexes, and the position of the view's span in `VIEW_SPANS`.
+type SetKey = (ShardId, u64, usize);
+
+struct CachedSet {
+    view: Arc<ShardSet>,
+    sequence: SequenceNumber,
+    use_time: MonotonicTime,
+}
+
+/// Views and key filters may each take half of the capacity.
+pub(super) struct SetCache {
+    capacity_bytes: u64,
+    sets: Mutex<HashMap<SetKey, CachedSet>>,
+    filters: Arc<KeyFilters>,
+}
+
+impl SetCache {
+    pub(super) fn new(capacity_bytes: u64) -> Self {
+        Self { capacity_bytes, sets: Mutex::default(), filters: Arc::default() }
+    }
+
+    fn insert_set(&self, key: SetKey, set: CachedSet) {
+        let mut sets = self.sets.lock();
+        if let Some(known) = sets
+            .get_mut(&key)
+            .filter(|known| (known.view.epoch, known.sequence) > (set.view.epoch, set.sequence))
+        {
+            known.use_time = set.use_time;
+            return;
+        }
+        let new_bytes = set.view.memory_size;
+        let mut replaced = Vec::from_iter(sets.insert(key, set));
+        if replaced.first().is_none_or(|old| old.view.memory_size < new_bytes) {
+            let mut byte_count: u64 = sets.values().map(|set| set.view.memory_size).sum();
+            while byte_count > self.capacity_bytes / 2
+                && let Some(oldest) = sets.iter().map(|(key, set)| (set.use_time, *key)).min()
+                && let Some(set) = sets.remove(&oldest.1)
+            {
+                byte_count -= set.view.memory_size;
+                replaced.push(set);
+            }
+        }
+        drop(sets);
+    }
+}
+
+struct SetShard {
+    key: SetKey,
+    start_time: Timestamp,
+    /// Of the shard's indexes in the search's.
+    positions: Vec<u32>,
+    indexes: Arc<[IndexUuid]>,
+    /// The cached view until a check has replaced it.
+    view: Option<Arc<ShardSet>>,
+    sequence: SequenceNumber,
+    failure: Option<Error>,
+}
+
+impl SetShard {
+    fn find_base(&self) -> Option<&Arc<ShardSet>> {
+        self.view.as_ref().filter(|view| view.start_time == self.start_time)
+    }
+
+    fn list_parts(&self) -> impl Iterator<Item = (u32, &Arc<SetPart>)> {
+        self.positions.iter().copied().zip(self.view.iter().flat_map(|view| &view.parts))
+    }
+}
+
+pub struct SetCheck<'a> {
+    pub tenant: u64,
+    pub session: &'a SessionToken,
+    /// Not `Committed`.
+    pub requirement: ViewRequirement,
+    pub condition: &'a KeyCondition,
+    pub timeout: Duration,
+}
+
+/// The views of one search.
+pub struct IndexSet<'a> {
+    cache: &'a Arc<ViewCache>,
+    indexes: &'a [Arc<IndexMetadata>],
+    shards: Vec<SetShard>,
+}
+
+/// The segments that a search must read.
+pub struct SetSelection {
+    /// Has a part only for an index with such a segment, or on a shard that gave no view.
+    pub snapshot: Snapshot,
+    /// Those of them that should get a key filter.
+    pub unfiltered: Snapshot,
+    /// The pairs of an index and a shard in the set.
+    pub pair_count: u32,
+}
+
+impl ViewCache {
+    /// The result has the cached views, which must be checked before they are searched.
+    pub fn open_index_set<'a>(
+        self: &'a Arc<Self>,
+        indexes: &'a [Arc<IndexMetadata>],
+        start_time: Timestamp,
+    ) -> IndexSet<'a> {
+        let mut lists = Vec::<(Vec<u32>, Vec<IndexUuid>)>::new();
+        for (position, index) in (0..).zip(indexes) {
+            for number in index.shards.iter().map(|shard| usize::from(shard.0)) {
+                if lists.len() <= number {
+                    lists.resize_with(number + 1, Default::default);
+                }
+                lists[number].0.push(position);
+                lists[number].1.push(index.uuid);
+            }
+        }
+        let now = self.environment.get_wall_time();
+        let span_number = VIEW_SPANS.partition_point(|span| now.saturating_sub(*span) > start_time);
+        let create_shard = |(number, (positions, uuids)): (usize, (Vec<u32>, Vec<IndexUuid>))| {
+            // UUIDs are random, and a collision only replaces an entry.
+            let hash = uuids.iter().fold(0_u64, |hash, uuid| hash.rotate_left(5).wrapping_add(uuid.0));
+            let key = (ShardId(number as _), hash, span_number);
+            let cached = self.sets.sets.lock().get(&key).map(|set| (set.view.clone(), set.sequence));
+            let (view, sequence) = cached.filter(|(view, _)| *view.indexes == uuids).unzip();
+            SetShard {
+                key,
+                start_time: quantize_start_time(start_time, now, IndexUuid(key.1)),
+                positions,
+                indexes: view.as_ref().map_or_else(|| uuids.into(), |view| view.indexes.clone()),
+                view,
+                sequence: sequence.unwrap_or_default(),
+                failure: None,
+            }
+        };
+        let shards =
+            lists.into_iter().enumerate().filter(|(_, list)| !list.0.is_empty()).map(create_shard).collect();
+        IndexSet { cache: self, indexes, shards }
+    }
+
+    /// Whether more key filters fit.
+    pub fn accepts_key_filters(&self) -> bool {
+        self.sets.filters.count_bytes() < self.sets.capacity_bytes / 2
+    }
+
+    /// `filter` is a result of `SegmentReader::build_key_filter`.
+    pub fn insert_key_filter(&self, segment: SegmentId, filter: Vec<u8>) {
+        if let Some(slot) = self.sets.filters.find_slot(segment).filter(|_| self.accepts_key_filters()) {
+            slot.set_filter(filter);
+        }
+    }
+
+    pub fn count_set_bytes(&self) -> u64 {
+        self.sets.filters.count_bytes()
+            + self.sets.sets.lock().values().map(|set| set.view.memory_size).sum::<u64>()
+    }
+
+    pub fn expire_index_sets(&self) {
+        let now = self.environment.get_monotonic_time();
+        let expired: Vec<_> =
+            self.sets.sets.lock().extract_if(|_, set| now - set.use_time > SET_RETENTION).collect();
+        drop(expired);
+    }
+
+    /// Returns `None` if the index was deleted.
+    fn update_part(&self, base: &SetPart, update: IndexView) -> Option<SetPart> {
+        let segments = match update.segments {
+            SegmentListUpdate::IndexDeleted => return None,
+            SegmentListUpdate::Unchanged => base.segments.clone(),
+            SegmentListUpdate::Full(segments) => sort_segments(segments),
+            SegmentListUpdate::Delta { upserted, removed } => {
+                self.apply_delta(&base.segments, &upserted, &removed, self.environment.get_monotonic_time())
+            }
+        };
+        let filtered_start = self.environment.get_wall_time().saturating_sub(FILTERED_SPAN);
+        // Both lists have one order, so most slots are found without a look-up.
+        let mut known = base.segments.iter().zip(&base.slots).peekable();
+        let open_slot = |entry: &Arc<dunlin_protocol::SegmentEntry>| {
+            let summary = &entry.summary;
+            let key = (summary.time_range.end, summary.id);
+            while known.next_if(|(other, _)| (other.summary.time_range.end, other.summary.id) > key).is_some()
+            {
+            }
+            let known_slot =
+                known.next_if(|(other, _)| other.summary.id == summary.id).and_then(|(_, slot)| slot.clone());
+            (summary.filter_chunk_count == 0 && summary.time_range.end >= filtered_start)
+                .then(|| known_slot.unwrap_or_else(|| self.sets.filters.open_slot(summary.id)))
+        };
+        let first_values = update.first_values.unwrap_or_else(|| base.first_values.clone());
+        let entry_bytes: usize =
+            segments.iter().map(|entry| estimate_entry_bytes(entry) + 2 * size_of::<FilterSlot>()).sum();
+        // Equal tables of kinds are one allocation.
+        let kinds = first_values.get_kinds();
+        let kind_bytes = kinds.estimate_memory_bytes() / Arc::strong_count(kinds).saturating_sub(2).max(1);
+        Some(SetPart {
+            metadata_version: update.metadata_version,
+            slots: segments.iter().map(open_slot).collect(),
+            segments,
+            memory_size: (2 * size_of::<SetPart>()
+                + entry_bytes
+                + kind_bytes
+                + first_values.estimate_unshared_bytes()) as u64,
+            first_values,
+        })
+    }
+
+    /// Returns whether any first values changed, or the positions in the search of the indexes that were deleted.
+    fn apply_set_view(&self, shard: &mut SetShard, update: ShardSetView) -> Result<Result<bool, Vec<u32>>> {
+        let (base, index_count) =
+            (shard.find_base().filter(|base| base.epoch == update.epoch), shard.indexes.len());
+        let has_valid_positions = update.changes.is_sorted_by(|left, right| left.0 < right.0)
+            && update.changes.last().is_none_or(|(position, _)| (*position as usize) < index_count);
+        if !has_valid_positions
+            || update.sequence < shard.sequence
+            || base.is_none() && update.changes.len() < index_count
+        {
+            return Err(format_error!(
+                Internal,
+                "the view of shard {} does not match its request",
+                shard.key.0
+            ));
+        }
+        let (mut has_new_values, mut deleted) = (false, Vec::new());
+        let view = match base {
+            Some(base) if update.changes.is_empty() => base.clone(),
+            _ => {
+                let mut view = base.map(|base| ShardSet::clone(base)).unwrap_or_else(|| ShardSet {
+                    start_time: shard.start_time,
+                    epoch: update.epoch,
+                    indexes: shard.indexes.clone(),
+                    versions: vec![0; index_count].into(),
+                    parts: vec![Arc::default(); index_count],
+                    memory_size: 0,
+                });
+                let versions = Arc::make_mut(&mut view.versions);
+                for (position, change) in update.changes {
+                    let (part, version) = (&mut view.parts[position as usize], change.version.number);
+                    has_new_values |= change.first_values.is_some();
+                    let Some(new_part) = self.update_part(part, change) else {
+                        deleted.push(shard.positions[position as usize]);
+                        continue;
+                    };
+                    view.memory_size = view.memory_size + new_part.memory_size - part.memory_size;
+                    (*part, versions[position as usize]) = (Arc::new(new_part), version);
+                }
+                Arc::new(view)
+            }
+        };
+        if !deleted.is_empty() {
+            return Ok(Err(deleted));
+        }
+        let use_time = self.environment.get_monotonic_time();
+        self.sets
+            .insert_set(shard.key, CachedSet { view: view.clone(), sequence: update.sequence, use_time });
+        (shard.view, shard.sequence) = (Some(view), update.sequence);
+        Ok(Ok(has_new_values))
+    }
+
+    /// Makes one attempt for `shards`, which have one owner. It ends when any of them is assigned to another node.
+    async fn send_set_check(
+        &self,
+        shards: &[&SetShard],
+        check: &SetCheck<'_>,
+        deadline: MonotonicTime,
+    ) -> Result<Vec<Result<ShardSetView>>> {
+        let create_request = |shard: &&SetShard| ShardSetRequest {
+            shard: shard.key.0,
+            minimum_sequence: shard.sequence,
+            start_time: shard.start_time,
+            indexes: shard.indexes.clone(),
+            known_versions: shard.find_base().map(|base| (base.epoch, base.versions.clone())),
+        };
+        let request = SetViewRequest {
+            tenant: check.tenant,
+            requirement: check.requirement,
+            condition: check.condition.clone(),
+            shards: shards.iter().map(create_request).collect(),
+        };
+        let (membership, first_shard) = (&self.membership, shards[0].key.0);
+        let owner = membership.get_state().get_shard_owner(first_shard).cloned();
+        let owner = owner.ok_or_else(|| format_error!(Unavailable, "shard {first_shard} has no owner"))?;
+        self.checker.batcher.owner_request_count.inc();
+        let timeout = deadline - self.environment.get_monotonic_time();
+        let changes =
+            shards.iter().map(|shard| Box::pin(membership.wait_for_owner_change(shard.key.0, owner.id)));
+        let views = tokio::select! {
+            biased;
+            views = membership.read_from_indexer(&owner, &request, timeout) => views?,
+            _ = select_all(changes) => return Err(format_error!(NotOwner, "shard {first_shard} is changing owners")),
+        };
+        match views.len() == shards.len() {
+            true => Ok(views),
+            false => Err(format_error!(Internal, "{} views answer {} checks", views.len(), shards.len())),
+        }
+    }
+
+    /// Repeats the check of `shard` after `result`, waiting through a failover as any search does.
+    async fn retry_set_check(
+        &self,
+        shard: &SetShard,
+        check: &SetCheck<'_>,
+        start_time: MonotonicTime,
+        mut result: Result<ShardSetView>,
+    ) -> Result<ShardSetView> {
+        let probe = ShardViewRequest {
+            shard: shard.key.0,
+            minimum_sequence: SequenceNumber(0),
+            requirement: ViewRequirement::Recent,
+            indexes: Vec::new(),
+        };
+        let mut delay = Duration::ZERO;
+        while let Err(error) = &result
+            && matches!(error.kind, ErrorKind::NotOwner | ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)
+        {
+            self.environment.sleep(delay).await;
+            let elapsed = self.environment.get_monotonic_time() - start_time;
+            let Some(timeout) = check.timeout.min(VIEW_TIMEOUT).checked_sub(elapsed) else {
+                return Err(format_error!(
+                    Unavailable,
+                    "no confirmed view for {} ms: {error}",
+                    elapsed.as_millis()
+                ));
+            };
+            self.checker.check_shard(CheckClass::MayRefresh, &probe, timeout).await?;
+            let views =
+                self.send_set_check(&[shard], check, start_time + check.timeout.min(CHECK_TIMEOUT)).await;
+            (result, delay) = (views.and_then(|mut views| views.remove(0)), delay + RETRY_DELAY);
+        }
+        result
+    }
+}
+
+impl IndexSet<'_> {
+    /// The stored kinds of each index, over all its shards. Before a check they are only a guess.
+    pub fn merge_field_kinds(&self) -> Vec<Arc<FieldKinds>> {
+        let (mut kinds, mut divided_parts) = (vec![None; self.indexes.len()], BTreeMap::<u32, Vec<_>>::new());
+        for shard in &self.shards {
+            for (position, part) in shard.list_parts() {
+                match self.indexes[position as usize].shards.len() {
+                    1 => kinds[position as usize] = Some(part.first_values.get_kinds().clone()),
+                    _ => divided_parts.entry(position).or_default().push((shard.key.0, &part.first_values)),
+                }
+            }
+        }
+        for (position, parts) in divided_parts {
+            kinds[position as usize] = Some(FirstValues::merge_shards(parts));
+        }
+        kinds.into_iter().map(|kinds| kinds.unwrap_or_else(FieldKinds::get_empty)).collect()
+    }
+
+    /// Checks every shard with its owner. Returns whether [`Self::merge_field_kinds`] may have changed.
+    pub async fn check_views(&mut self, check: &SetCheck<'_>) -> Resolved<bool> {
+        let (cache, cluster) = (self.cache, self.cache.membership.get_state());
+        // Full lists are large, so a shard without a cached view has a request of its own.
+        let mut batches = BTreeMap::<_, Vec<usize>>::new();
+        for (number, shard) in self.shards.iter_mut().enumerate() {
+            shard.sequence = shard.sequence.max(check.session.get_sequence(shard.key.0));
+            let owner = cluster.get_shard_owner(shard.key.0).map(|owner| owner.id);
+            batches.entry((owner, shard.find_base().is_none().then_some(number))).or_default().push(number);
+        }
+        let (shards, start_time) = (&self.shards, cache.environment.get_monotonic_time());
+        let check_batch = async |numbers: Vec<usize>| {
+            let batch: Vec<_> = numbers.iter().map(|number| &shards[*number]).collect();
+            let results =
+                cache.send_set_check(&batch, check, start_time + check.timeout.min(CHECK_TIMEOUT)).await;
+            let results = results.unwrap_or_else(|error| vec![Err(error); batch.len()]);
+            let retries = batch
+                .iter()
+                .zip(results)
+                .map(|(shard, result)| cache.retry_set_check(shard, check, start_time, result));
+            numbers.into_iter().zip(join_all(retries).await)
+        };
+        let (mut has_new_kinds, mut stale_indexes) = (false, Vec::new());
+        for (number, result) in join_all(batches.into_values().map(check_batch)).await.into_iter().flatten() {
+            let shard = &mut self.shards[number];
+            let is_large = result.as_ref().is_ok_and(|view| view.changes.len() > 256);
+            shard.failure = None;
+            match result.and_then(|view| cache.apply_set_view(shard, view)) {
+                Ok(Ok(has_new_values)) => has_new_kinds |= has_new_values,
+                Ok(Err(deleted)) => stale_indexes
+                    .extend(deleted.into_iter().map(|index| StaleIndex { index, current_version: None })),
+                Err(error) => {
+                    has_new_kinds |= shard.view.take().is_some();
+                    (shard.sequence, shard.failure) = (check.session.get_sequence(shard.key.0), Some(error));
+                }
+            }
+            if is_large {
+                tokio::task::yield_now().await;
+            }
+        }
+        for (index, part) in self.shards.iter().flat_map(SetShard::list_parts) {
+            if part.metadata_version > self.indexes[index as usize].version {
+                stale_indexes.push(StaleIndex { index, current_version: Some(part.metadata_version) });
+            }
+        }
+        if stale_indexes.is_empty() {
+            Resolved::Current(has_new_kinds)
+        } else {
+            Resolved::Stale(stale_indexes)
+        }
+    }
+
+    /// The condition of the last check must cover `condition`.
+    pub fn select_segments(&self, condition: &KeyCondition, time_range: TimeRange) -> SetSelection {
+        let (mut snapshot, mut unfiltered, mut pair_count) = (Snapshot::default(), Snapshot::default(), 0);
+        let uses_filters = !condition.accepts_all();
+        let (mut selected, mut missing) = (Vec::new(), Vec::new());
+        for shard in &self.shards {
+            pair_count += shard.positions.len() as u32;
+            snapshot.sequences.advance_shard(shard.key.0, shard.sequence);
+            if let Some(error) = &shard.failure {
+                snapshot.parts.extend(
+                    shard
+                        .positions
+                        .iter()
+                        .map(|index| SnapshotPart::from_failure(*index, shard.key.0, error)),
+                );
+            }
+            for (index, part) in shard.list_parts() {
+                for (position, slot) in part.slots.iter().enumerate() {
+                    let filter = slot.as_ref().filter(|_| uses_filters).map(|slot| slot.get_filter());
+                    let may_match = filter
+                        .flatten()
+                        .is_none_or(|filter| condition.is_satisfied(|key| may_have_key(filter, key)));
+                    if may_match && part.segments[position].summary.time_range.overlaps(time_range) {
+                        selected.push(part.segments[position].clone());
+                        missing.extend((filter == Some(None)).then(|| part.segments[position].clone()));
+                    }
+                }
+                for (snapshot, entries) in [(&mut snapshot, &mut selected), (&mut unfiltered, &mut missing)] {
+                    if !entries.is_empty() {
+                        snapshot.parts.push(SnapshotPart {
+                            selected: Some(entries.drain(..).collect()),
+                            ..SnapshotPart::new(
+                                index,
+                                shard.key.0,
+                                part.segments.clone(),
+                                part.first_values.clone(),
+                            )
+                        });
+                    }
+                }
+            }
+        }
+        SetSelection { snapshot, unfiltered, pair_count }
+    }
+}
