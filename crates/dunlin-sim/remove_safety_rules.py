@@ -88,7 +88,7 @@ RULES = [
     Rule(
         "token-check",
         "views",
-        "request.session.get_sequence(shard)",
+        "let session_sequence = @@request.session.get_sequence(shard)@@",
         "SequenceNumber(0)",
         ("Consistency",),
     ),
@@ -109,12 +109,27 @@ RULES = [
     Rule(
         "no-cached-view",
         "views",
-        "SnapshotPart::from_failure(index, shard, &error)",
-        "SnapshotPart { segments: self.views.peek(&create_key(&index))"
-        ".filter(|base| base.sequence >= session_sequence).map(|base| base.segments).unwrap_or_default(),"
-        " ..SnapshotPart::from_failure(index, shard, &error) }",
+        "else { return @@empty_part@@ }",
+        "SnapshotPart { segments: self.find_cached_view(shard, &request.indexes[index as usize], request)"
+        ".map(|view| view.segments).unwrap_or_default(), ..empty_part }",
         ("Freshness",),
     ),
+    Rule(
+        "stale-permission",
+        "views",
+        "request.requirement == ViewRequirement::Available",
+        "true",
+        ("PartialLabel",),
+    ),
+    Rule(
+        "stale-token",
+        "views",
+        "view.sequence >= request.session.get_sequence(shard)",
+        "true",
+        ("Consistency",),
+    ),
+    Rule("stale-label", "views", "stale_age: @@view.stale_age@@", "None", STALE_READ),
+    Rule("stale-age", "views", "stale_age: Some(@@now - view.check_time@@)", "Duration::ZERO", STALE_READ),
     Rule("lease-invalidation", "indexer", "self.end_read_leases(sequence).await", "()", STALE_READ),
     Rule(
         "lease-confirmation",

@@ -10,6 +10,7 @@ use crate::security::{Privileges, keys};
 use crate::status::{cat, cluster, handshakes, metrics, statistics, usage};
 use crate::transport::request::SEARCH_DSL_PARAMETERS as DSL;
 use crate::transport::routes::Endpoint;
+use crate::transport::stale_results::STALE_PARAMETER;
 use crate::web_page;
 use crate::write::{bulk, delete_by_query, document, hec, loki, otlp, write_index};
 
@@ -24,7 +25,7 @@ const BODY: bool = true;
 const NO_BODY: bool = false;
 
 const RESOLVE: &[&str] = &["ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled"];
-const SEARCH: &[&str] = &["allow_partial_search_results", "wait_for_writes", "routing"];
+const SEARCH: &[&str] = &["allow_partial_search_results", STALE_PARAMETER, "wait_for_writes", "routing"];
 const QUERYING: &[&str] =
     &["format", "delimiter", "header", "drop_null_columns", "allow_partial_results", "wait_for_writes"];
 const SOURCE: &[&str] = &["_source", "_source_includes", "_source_excludes"];

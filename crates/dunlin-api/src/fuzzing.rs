@@ -74,6 +74,8 @@ pub fn decode_signed_token(text: &str) -> Result<String> {
 pub fn authenticate_header(value: &str) -> Result<String> {
     let value = value.parse().map_err(|error| format_error!(Parsing, "{error}"))?;
     let headers = [(AUTHORIZATION, value)].into_iter().collect();
-    let result = AUTHENTICATOR.authenticate_request(&headers).now_or_never();
+    let result = AUTHENTICATOR
+        .authenticate_request(&headers, crate::transport::stale_results::StalePreference::Refused)
+        .now_or_never();
     Ok(result.expect("nothing is awaited without a catalog")?.name.clone())
 }

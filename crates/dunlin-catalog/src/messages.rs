@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_core::{IndexUuid, Result};
@@ -193,6 +194,17 @@ declare_rpc!(206, CachedIndexRequest => Option<(Arc<IndexMetadata>, bool)>);
 pub(crate) struct RelayedLookupRequest(pub LookupRequest);
 
 declare_rpc!(207, RelayedLookupRequest => LookupResponse);
+
+/// A read that only an owner without its ownership lease answers, with the time since its ownership was last confirmed.
+/// An owner that holds the lease returns `None`, and answers `R`. Its method is that of `R` plus 25.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StaleRead<R>(pub R);
+
+impl<R: Rpc> Rpc for StaleRead<R> {
+    const METHOD: u16 = R::METHOD + 25;
+    const NAME: &str = "StaleRead";
+    type Response = Option<(R::Response, Duration)>;
+}
 
 /// A read that is answered only after the store has confirmed the ownership of shard 0, so it trusts no clock.
 /// Its method is that of `R` plus 50.

@@ -1,5 +1,7 @@
 //! The catalog's durable map. Its entries are logged like any write to shard 0, and committed in its manifest.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use dunlin_catalog::CatalogShard;
@@ -36,6 +38,10 @@ impl CatalogShard for Shard {
 
     async fn confirm_lease(&self) -> Result<()> {
         self.confirm_lease_at(self.node.get_time()).await
+    }
+
+    fn get_unconfirmed_age(&self) -> Option<Duration> {
+        Shard::get_unconfirmed_age(self)
     }
 
     async fn confirm_ownership(&self) -> Result<()> {

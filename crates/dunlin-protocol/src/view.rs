@@ -85,6 +85,15 @@ pub enum ViewRequirement {
     Acknowledged,
     /// As `Acknowledged`, and every segment is committed. For scrolls and points in time.
     Committed,
+    /// As `Recent`, but an owner without its ownership lease answers too. See [`ShardView::stale_age`].
+    Available,
+}
+
+impl ViewRequirement {
+    /// Whether the shard's visible sequence number meets it.
+    pub fn accepts_recent_view(self) -> bool {
+        matches!(self, Self::Recent | Self::Available)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -108,6 +117,8 @@ pub struct ShardView {
     pub sequence: SequenceNumber,
     /// In the order of the request.
     pub indexes: Vec<IndexView>,
+    /// Set if the owner cannot rule out a successor: the time since it could. The view leases no object.
+    pub stale_age: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,9 +1,10 @@
 //! A finished search: its merged result, the stored rows of its hits, and the shards that failed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{Error, SegmentId, SessionToken, ShardId};
+use dunlin_core::{Error, HashSet, SegmentId, SessionToken, ShardId, format_error};
 use dunlin_protocol::IndexMetadata;
 use dunlin_segment::RowMetadata;
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,15 @@ pub struct ShardFailure {
     pub index_name: String,
     pub shard: ShardId,
     pub error: Error,
+    /// Set if the shard has answered from a view that was last confirmed this long ago.
+    pub stale_age: Option<Duration>,
+}
+
+impl ShardFailure {
+    pub fn create_stale_view(index_name: &str, shard: ShardId, age: Duration) -> Self {
+        let error = format_error!(Unavailable, "shard {shard} was last confirmed {} ms ago", age.as_millis());
+        Self { index_name: index_name.to_owned(), shard, error, stale_age: Some(age) }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -59,7 +69,7 @@ pub struct SearchResponse {
     pub rows: Vec<HitRow>,
     /// The number of searched pairs of an index and a shard.
     pub shard_count: u32,
-    /// At most one for each pair. Empty unless partial results were allowed.
+    /// For each pair at most one with a `stale_age`, and one without. Empty unless partial results were allowed.
     pub failures: Vec<ShardFailure>,
     /// False unless partial results were allowed.
     pub timed_out: bool,
@@ -68,6 +78,11 @@ pub struct SearchResponse {
 }
 
 impl SearchResponse {
+    /// The number of pairs of an index and a shard that have a failure.
+    pub fn count_failed_shards(&self) -> usize {
+        HashSet::from_iter(self.failures.iter().map(|failure| (&failure.index_name, failure.shard))).len()
+    }
+
     /// Returns `None` only for a hit that is not part of `result`.
     pub fn get_row(&self, hit: &Hit) -> Option<(&IndexMetadata, &HitRow)> {
         let position = self.rows.binary_search_by_key(&(hit.segment, hit.row), |row| (row.segment, row.row));

@@ -34,6 +34,10 @@ impl CatalogShard for EmptyCatalogShard {
         Ok(())
     }
 
+    fn get_unconfirmed_age(&self) -> Option<std::time::Duration> {
+        None
+    }
+
     async fn confirm_lease(&self) -> Result<()> {
         Ok(())
     }

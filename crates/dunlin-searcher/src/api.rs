@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use dunlin_catalog::{NameScope, ResolveOptions};
 use dunlin_core::{Result, SessionToken, Timestamp};
-use dunlin_protocol::IndexMetadata;
+use dunlin_protocol::{IndexMetadata, ViewRequirement};
 use dunlin_query::{AliasedIndexes, Hit, Query, SearchRequest};
 pub use dunlin_query::{HitContent, HitRow, SearchResponse, ShardFailure};
 pub use dunlin_segment::RowMetadata;
@@ -65,6 +65,11 @@ pub struct SearchOptions {
     pub wait_for_writes: bool,
     /// If false, an incomplete search fails with an error that names the cause.
     pub allow_partial_results: bool,
+    /// A shard without a confirmed view answers from an older one, and is listed as a failure. It needs
+    /// `allow_partial_results`, and has no effect with `wait_for_writes` or on a point in time.
+    pub allow_stale_results: bool,
+    /// With `allow_stale_results`, names may be resolved in a catalog that was last confirmed this long ago.
+    pub max_catalog_age: Duration,
     /// After it the search stops and is incomplete.
     pub timeout: Option<Duration>,
     /// Tenants get equal shares of a busy node. If it is `None`, each set of indexes counts as a tenant.
@@ -80,6 +85,16 @@ pub struct SearchOptions {
     pub known_hits: Vec<Hit>,
     /// The point in time that is opened serves one request, which a concurrent deletion of an index does not fail.
     pub is_request_scoped: bool,
+}
+
+impl SearchOptions {
+    pub(crate) fn get_view_requirement(&self) -> ViewRequirement {
+        match self {
+            Self { wait_for_writes: true, .. } => ViewRequirement::Acknowledged,
+            Self { allow_stale_results: true, allow_partial_results: true, .. } => ViewRequirement::Available,
+            _ => ViewRequirement::Recent,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

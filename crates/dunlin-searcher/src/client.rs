@@ -10,9 +10,9 @@ use dunlin_catalog::{CatalogClient, ResolvedIndex};
 use dunlin_cluster::{Member, Membership, Role};
 use dunlin_core::limits::{MAX_SEARCH_DURATION, SEARCH_GRACE_PERIOD, VIEW_TIMEOUT};
 use dunlin_core::{
-    Environment, ErrorKind, HashMap, HashSet, IndexUuid, MonotonicTime, NodeId, Result, format_error,
+    Environment, ErrorKind, HashMap, HashSet, IndexUuid, MonotonicTime, NodeId, Result, ShardId, format_error,
 };
-use dunlin_protocol::IndexMetadata;
+use dunlin_protocol::{IndexMetadata, ViewRequirement};
 use dunlin_query::{AliasedIndexes, Query, SearchRequest};
 use dunlin_views::{Resolved, StaleIndex};
 use futures::FutureExt;
@@ -47,6 +47,8 @@ const MAX_RESOLUTION_COUNT: usize = 16;
 /// the searcher that receives it is its root, unless that is much busier than a replica.
 const MIN_WIDE_SHARD_COUNT: usize = 4;
 const MAX_EXTRA_LOAD_PERCENT: u8 = 40;
+/// The `index_name` of the failure that labels a stale resolution of names. No index can have it.
+pub const CATALOG_NAME: &str = "_catalog";
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Sends searches to searchers. Clones share their state.
@@ -109,7 +111,16 @@ impl SearchClient {
         let SearchOptions { timeout, allow_partial_results, .. } = call.options;
         let extra_time = if allow_partial_results { FETCH_GRACE_PERIOD } else { Duration::ZERO };
         let deadline = self.compute_deadline(timeout.map(|timeout| timeout.saturating_add(extra_time)));
-        self.run_before_deadline(deadline, self.run_search(call)).await
+        let stale_client = (call.options.get_view_requirement() == ViewRequirement::Available).then(|| {
+            Self { catalog: self.catalog.with_stale_reads(call.options.max_catalog_age), ..self.clone() }
+        });
+        let client = stale_client.as_ref().unwrap_or(self);
+        let mut response = self.run_before_deadline(deadline, client.run_search(call)).await?;
+        if let Some(age) = client.catalog.get_stale_age() {
+            response.failures.push(ShardFailure::create_stale_view(CATALOG_NAME, ShardId::CATALOG, age));
+            response.shard_count += 1;
+        }
+        Ok(response)
     }
 
     /// The end of the waits of a search that has `timeout` left.
@@ -223,8 +234,12 @@ impl SearchClient {
             return Err(error);
         }
         for index in omitted_indexes {
-            let create_failure =
-                |&shard| ShardFailure { index_name: index.name.clone(), shard, error: error.clone() };
+            let create_failure = |&shard| ShardFailure {
+                index_name: index.name.clone(),
+                shard,
+                error: error.clone(),
+                stale_age: None,
+            };
             response.failures.extend(index.shards.iter().map(create_failure));
             response.shard_count += index.shards.len() as u32;
         }

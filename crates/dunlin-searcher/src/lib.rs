@@ -60,7 +60,7 @@ mod warming;
 mod working_set;
 
 pub use api::*;
-pub use client::SearchClient;
+pub use client::{CATALOG_NAME, SearchClient};
 pub use config::SearcherConfig;
 pub use point_in_time::MAX_KEEP_ALIVE;
 pub use scroll_calls::PointInTimeStatus;

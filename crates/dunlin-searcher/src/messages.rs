@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use dunlin_cluster::UnitKey;
 use dunlin_core::{ChunkRange, Error, NodeId, Result, SequenceNumber, SessionToken, ShardId, TimeRange};
-use dunlin_protocol::{IndexMetadata, SegmentEntry, declare_rpc};
+use dunlin_protocol::{IndexMetadata, SegmentEntry, ViewRequirement, declare_rpc};
 use dunlin_query::{PartialResult, Query, SearchRequest};
 use dunlin_scheduler::SearchClass;
 use dunlin_schema::{FieldKinds, FirstValues};
@@ -111,6 +111,7 @@ pub(crate) struct ShardSearchRequest {
     pub index: Arc<IndexMetadata>,
     pub shard: ShardId,
     pub minimum_sequence: SequenceNumber,
+    pub requirement: ViewRequirement,
     /// See `BoundRequest`.
     #[serde(with = "dunlin_schema::shared_kinds")]
     pub kinds: Arc<FieldKinds>,
@@ -123,6 +124,8 @@ pub(crate) struct ShardSearchResponse {
     pub result: PartialResult,
     /// Of the view.
     pub sequence: SequenceNumber,
+    /// See `SnapshotPart::stale_age`.
+    pub stale_age: Option<Duration>,
     /// Those of the view, unless the request had their hash.
     pub first_values: Option<FirstValues>,
     /// The segments that hold the hits of `result`.

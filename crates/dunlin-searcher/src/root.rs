@@ -45,6 +45,8 @@ use crate::{SearchOptions, SearchResponse, ShardFailure};
 const LOCAL_HEAD_START: Duration = Duration::from_millis(3);
 const FIRST_RESTART_DELAY: Duration = Duration::from_millis(5);
 const MAX_RESTART_COUNT: u32 = 10;
+/// A shard that confirms no view commits nothing, and a cached view never changes.
+const MAX_STALE_RESTART_COUNT: u32 = 1;
 /// From this restart on a search waits for a commit, since it is too slow for fresh segments to last.
 const COMMITTED_RESTART_COUNT: u32 = 6;
 /// A partial search runs again without a segment whose rows cannot be fetched. Past this many, it only omits their hits.
@@ -207,8 +209,9 @@ impl RootSearch<'_> {
             }
         }
         let mut restart_count = 0;
-        // The last restarts need committed views, which sets do not have.
+        // The last restarts need committed views, which sets do not have. Nor do they have stale ones.
         while self.indexes.len() >= self.node.config.min_set_index_count
+            && self.options.get_view_requirement() != ViewRequirement::Available
             && restart_count < COMMITTED_RESTART_COUNT
         {
             match Box::pin(self.search_by_set()).await {
@@ -228,10 +231,9 @@ impl RootSearch<'_> {
                 indexes: self.indexes,
                 start_time: view_start_time,
                 session: &self.options.session,
-                requirement: match self.options.wait_for_writes {
-                    _ if restart_count >= COMMITTED_RESTART_COUNT => ViewRequirement::Committed,
-                    true => ViewRequirement::Acknowledged,
-                    false => ViewRequirement::Recent,
+                requirement: match restart_count >= COMMITTED_RESTART_COUNT {
+                    true => ViewRequirement::Committed,
+                    false => self.options.get_view_requirement(),
                 },
                 may_use_lease: restart_count == 0,
                 timeout: self.compute_view_timeout().min(view_timeout),
@@ -253,7 +255,9 @@ impl RootSearch<'_> {
                 view_start_time = TimeRange::ALL.start;
                 continue;
             }
-            let may_restart = restart_count < MAX_RESTART_COUNT
+            let is_stale = snapshot.parts.iter().any(|part| part.stale_age.is_some());
+            let may_restart = restart_count
+                < if is_stale { MAX_STALE_RESTART_COUNT } else { MAX_RESTART_COUNT }
                 && (restart_count <= COMMITTED_RESTART_COUNT || now - start_time < VIEW_TIMEOUT);
             match search.search_snapshot(&snapshot, &stored_kinds, may_restart).await {
                 Err(error) if error.kind == ErrorKind::SegmentUnavailable && may_restart => {
@@ -308,6 +312,10 @@ impl RootSearch<'_> {
             never = async { Box::pin(self.node.views.renew_leases(snapshot)).await } => match never {},
         };
         self.set_field_kinds(&mut response, stored_kinds);
+        response.failures.extend(snapshot.parts.iter().filter_map(|part| {
+            let index_name = &self.indexes[part.index as usize].name;
+            Some(ShardFailure::create_stale_view(index_name, part.shard, part.stale_age?))
+        }));
         Ok((response, call_count))
     }
 
@@ -395,6 +403,7 @@ impl RootSearch<'_> {
                 index_name: self.indexes[index as usize].name.clone(),
                 shard,
                 error,
+                stale_age: None,
             };
             let response = SearchResponse {
                 result,

@@ -119,13 +119,26 @@ pub struct Search {
     pub filter: Filter,
     pub waits_for_writes: bool,
     pub allows_partial_results: bool,
+    pub allows_stale_results: bool,
     pub indexes: Vec<Arc<IndexMetadata>>,
     /// The token of the response.
     pub sequences: SessionToken,
     pub total: Option<u64>,
     pub rows: Vec<Row>,
+    /// Includes `stale_parts`.
     pub failed_parts: Vec<(String, ShardId)>,
+    pub stale_parts: Vec<StalePart>,
     pub is_timed_out: bool,
+}
+
+/// The label of a stale view, or of a stale resolution of names.
+#[derive(Clone, Debug)]
+pub struct StalePart {
+    pub index_name: String,
+    pub shard: ShardId,
+    pub age: Duration,
+    /// False if the part has another failure too.
+    pub is_complete: bool,
 }
 
 #[derive(Clone, Debug)]

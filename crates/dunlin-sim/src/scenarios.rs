@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use dunlin_cluster::Role;
 use dunlin_core::ShardId;
+use dunlin_searcher::SearchOptions;
 
 use crate::check::{check_progress, format_violation};
 use crate::faults::{Fault, block_links, find_leader, finish_pause, inject_fault, list_processes};
-use crate::history::{Request, RequestKind, Span};
+use crate::history::{Filter, Request, RequestKind, Search, Span};
 use crate::process::{Step, UploadFault};
 use crate::run::Run;
 use crate::settings::Settings;
@@ -475,12 +476,46 @@ async fn pause_at_step(run: &Run, step: Step) {
     }
 }
 
+/// From the 10th second of an outage, a search that allows stale results omits no shard, and never waits for the store.
+async fn check_stale_searches(run: &Run) {
+    let executor = &run.cluster.executor;
+    let options = SearchOptions {
+        allow_partial_results: true,
+        allow_stale_results: true,
+        max_catalog_age: Duration::MAX,
+        timeout: Some(Duration::from_secs(2)),
+        ..SearchOptions::default()
+    };
+    executor.sleep_seconds(10.0).await;
+    let mut max_duration = Duration::ZERO;
+    for expression in ["logs-0", "logs-*", "logs-1"].repeat(4) {
+        let start_time = executor.get_time();
+        run.workload.send_search(Some(0), expression, Filter::All, options.clone()).await;
+        max_duration = max_duration.max(executor.get_time() - start_time);
+        let is_complete = |search: &Search| {
+            search.span.start == start_time
+                && search.expression == expression
+                && !search.is_timed_out
+                && search.failed_parts.len() == search.stale_parts.len()
+        };
+        if !run.workload.history.lock().searches.last().is_some_and(is_complete) {
+            let request = run.workload.history.lock().requests.last().cloned();
+            run.add_violation(format_violation!(
+                Progress,
+                "a stale search of {expression} failed: {request:?}"
+            ));
+        }
+        executor.sleep_seconds(1.0).await;
+    }
+    run.report.lock().durations.insert("slowest stale search", max_duration);
+}
+
 async fn run_outage(run: &Run) {
     let (cluster, executor) = (&run.cluster, &run.cluster.executor);
     run.end_calm_span();
     (0..4 * cluster.settings.session_count)
         .for_each(|_| run.workload.start_session(crate::run::SESSION_PAUSE_SECONDS));
-    inject_fault(cluster, Fault::StoreOutage, OUTAGE_DURATION).await;
+    futures::join!(inject_fault(cluster, Fault::StoreOutage, OUTAGE_DURATION), check_stale_searches(run));
     let end_time = executor.get_time();
     executor.sleep_seconds(5.0).await;
     run.start_calm_span();

@@ -9,7 +9,9 @@ use dunlin_core::{DocumentId, ErrorKind, IndexUuid, Result, SessionToken, format
 use dunlin_node::NodeClients;
 use dunlin_protocol::WriteCondition;
 use dunlin_router::{BulkOutcome, BulkWrite, GetItem, ItemAction, TargetName, WriteItem};
-use dunlin_searcher::{IndexExpression, SearchCall, SearchOptions, SearchResponse, SearchTarget};
+use dunlin_searcher::{
+    IndexExpression, SearchCall, SearchOptions, SearchResponse, SearchTarget, ShardFailure,
+};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -196,9 +198,12 @@ impl Workload {
             90..130 => self.send_get(session).await,
             130..196 => {
                 let (expression, filter) = self.draw_search();
+                let leniency = executor.draw_index(0..10);
                 let options = SearchOptions {
                     wait_for_writes: executor.draw_bool(0.2),
-                    allow_partial_results: executor.draw_bool(0.3),
+                    allow_partial_results: leniency < 5,
+                    allow_stale_results: leniency < 2,
+                    max_catalog_age: Duration::MAX,
                     timeout: self.draw_disruption(0.1).then(|| executor.draw_duration(0.001..1.0)),
                     ..SearchOptions::default()
                 };
@@ -453,6 +458,8 @@ impl Workload {
             filter,
             waits_for_writes: options.wait_for_writes,
             allows_partial_results: options.allow_partial_results,
+            allows_stale_results: options.allow_stale_results,
+            stale_parts: Vec::new(),
             indexes: Vec::new(),
             sequences: SessionToken::default(),
             total: None,
@@ -501,6 +508,15 @@ impl Workload {
             (search.view_time, search.sequences) = (span.end, response.session.clone());
         }
         search.total = response.result.total.map(|total| total.value);
+        for ShardFailure { index_name, shard, stale_age, .. } in &response.failures {
+            let is_complete = !(response.failures.iter()).any(|other| {
+                other.stale_age.is_none() && (&other.index_name, other.shard) == (index_name, *shard)
+            });
+            let create_part =
+                |age| StalePart { index_name: index_name.clone(), shard: *shard, age, is_complete };
+            search.stale_parts.extend(stale_age.map(create_part));
+        }
+        self.cluster.add_count("stale searches", u64::from(!search.stale_parts.is_empty()));
         search.failed_parts =
             response.failures.into_iter().map(|failure| (failure.index_name, failure.shard)).collect();
         (search.indexes, search.is_timed_out) = (response.indexes, response.timed_out);

@@ -22,6 +22,8 @@ pub(crate) enum CheckClass {
     MayRefresh,
     /// The owner may have to commit first.
     MayCommit,
+    /// As `MayRefresh`, but the owner never waits for the store.
+    AllowsStale,
 }
 
 pub(crate) type CheckResult = Result<Arc<ShardView>>;

@@ -73,7 +73,9 @@ impl ShardChecker {
                 outage.last_use_time = outage.last_use_time.max(arrival_time);
                 outage.clone()
             });
-            if let Some(Outage { start_time, cause, end, .. }) = outage {
+            // An owner that confirms no view may still give a stale one.
+            let is_parked = class != CheckClass::AllowsStale || attempt_count > 0;
+            if is_parked && let Some(Outage { start_time, cause, end, .. }) = outage {
                 let is_long = arrival_time - start_time >= VIEW_TIMEOUT;
                 let deadline =
                     if is_long { deadline.min(arrival_time + LONG_OUTAGE_TIMEOUT) } else { deadline };
@@ -114,6 +116,12 @@ impl ShardChecker {
         }
     }
 
+    /// For how long `shard` is known to have given no confirmed view.
+    pub(crate) fn get_outage_duration(&self, shard: ShardId) -> Duration {
+        let now = self.environment.get_monotonic_time();
+        self.outages.lock().get(&shard).map_or(Duration::ZERO, |outage| now - outage.start_time)
+    }
+
     /// Makes one attempt, which ends when the shard is assigned to another node.
     pub(crate) async fn check_with_owner(&self, class: CheckClass, check: &ShardViewRequest) -> CheckResult {
         let (shard, membership) = (check.shard, &self.membership);
@@ -126,7 +134,7 @@ impl ShardChecker {
         }
     }
 
-    fn begin_outage(self: &Arc<Self>, shard: ShardId, start_time: MonotonicTime, cause: &Error) {
+    pub(crate) fn begin_outage(self: &Arc<Self>, shard: ShardId, start_time: MonotonicTime, cause: &Error) {
         let environment = &self.environment;
         self.outages.lock().entry(shard).or_insert_with(|| {
             let (sender, receiver) = oneshot::channel();

@@ -5,6 +5,7 @@
 
 mod index_set;
 mod key_filters;
+mod stale;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -93,6 +94,8 @@ pub struct SnapshotPart {
     pub announced: Vec<Arc<SegmentEntry>>,
     /// Why the shard gave no view. `segments` is then empty.
     pub failure: Option<Error>,
+    /// Set if the view is not confirmed: the time since it was. Only for `ViewRequirement::Available`.
+    pub stale_age: Option<Duration>,
     /// If set, the only ones of `segments` that can change the search's result, in the same order.
     #[serde(skip)]
     pub selected: Option<SegmentList>,
@@ -100,7 +103,16 @@ pub struct SnapshotPart {
 
 impl SnapshotPart {
     fn new(index: u32, shard: ShardId, segments: SegmentList, first_values: FirstValues) -> Self {
-        Self { index, shard, segments, first_values, announced: Vec::new(), failure: None, selected: None }
+        Self {
+            index,
+            shard,
+            segments,
+            first_values,
+            announced: Vec::new(),
+            failure: None,
+            stale_age: None,
+            selected: None,
+        }
     }
 
     fn from_failure(index: u32, shard: ShardId, error: &Error) -> Self {
@@ -289,7 +301,7 @@ impl ViewCache {
         let bases: Vec<_> = keys.iter().map(|key| self.views.get(key)).collect();
         let cached_sequence = bases.iter().flatten().map(|base| base.sequence).max().unwrap_or_default();
         let session_sequence = request.session.get_sequence(shard);
-        if request.requirement == ViewRequirement::Recent && request.may_use_lease {
+        if request.requirement.accepts_recent_view() && request.may_use_lease {
             if let Some(signal) = self.leases.record_search(shard, &keys, request_share, now) {
                 environment.spawn_task(run_lease_renewals(Arc::downgrade(self), shard, signal));
             }
@@ -316,6 +328,7 @@ impl ViewCache {
         }
         let class = match request.requirement {
             ViewRequirement::Committed => CheckClass::MayCommit,
+            ViewRequirement::Available => CheckClass::AllowsStale,
             _ => CheckClass::MayRefresh,
         };
         let check = ShardViewRequest {
@@ -325,7 +338,11 @@ impl ViewCache {
             requirement: request.requirement,
             indexes: keys.iter().zip(&bases).map(create_index_request).collect(),
         };
-        let result = self.checker.check_shard(class, &check, request.timeout).await;
+        let result = tokio::select! {
+            biased;
+            result = self.checker.check_shard(class, &check, request.timeout) => result,
+            error = self.wait_for_cached_fallback(shard, indexes, request), if class == CheckClass::AllowsStale => Err(error),
+        };
         let checked = result.and_then(|view| {
             if view.indexes.len() != indexes.len() || view.sequence < check.minimum_sequence {
                 return Err(format_error!(Internal, "the view of shard {shard} does not match its request"));
@@ -337,7 +354,7 @@ impl ViewCache {
                     bases[position].as_ref(),
                     update,
                     view.sequence,
-                    now,
+                    now - view.stale_age.unwrap_or_default(),
                 )? {
                     None => stale_indexes.push(StaleIndex { index, current_version: None }),
                     Some(_) if update.metadata_version > request.indexes[index as usize].version => {
@@ -346,6 +363,7 @@ impl ViewCache {
                     }
                     Some((segments, first_values)) => parts.push(SnapshotPart {
                         announced: update.announced.clone(),
+                        stale_age: view.stale_age,
                         ..SnapshotPart::new(index, shard, segments, first_values)
                     }),
                 }
@@ -356,8 +374,7 @@ impl ViewCache {
             })
         });
         checked.unwrap_or_else(|error| {
-            let create_empty_part = |&index: &u32| SnapshotPart::from_failure(index, shard, &error);
-            Resolved::Current((session_sequence, indexes.iter().map(create_empty_part).collect()))
+            Resolved::Current(self.create_fallback_parts(shard, indexes, request, &error))
         })
     }
 

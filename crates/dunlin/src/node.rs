@@ -74,6 +74,9 @@ pub struct NodeArguments {
     /// A client is told to reconnect after between half of this time and all of it, so that new nodes get work.
     #[arg(long, env = "DUNLIN_MAX_CONNECTION_AGE_SECONDS", default_value_t = ApiConfig::default().max_connection_age.as_secs() as u32)]
     max_connection_age_seconds: u32,
+    /// How long an API key that cannot be confirmed may run searches that allow stale results.
+    #[arg(long, env = "DUNLIN_STALE_KEY_GRACE_SECONDS", default_value_t = 0)]
+    stale_key_grace_seconds: u32,
     /// The node's total memory, from which its budget for requests follows [default: the container's limit]
     #[arg(long, env = "DUNLIN_MEMORY_LIMIT_MB")]
     memory_limit_mb: Option<u32>,
@@ -174,6 +177,7 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
             max_connection_count: u64::from(arguments.max_connections).min(get_file_limit() / 2) as usize,
             idle_timeout: Duration::from_secs(arguments.idle_timeout_seconds.into()),
             max_connection_age: Duration::from_secs(arguments.max_connection_age_seconds.into()),
+            stale_key_grace: Duration::from_secs(arguments.stale_key_grace_seconds.into()),
         },
     );
     tracing::info!(role = ?arguments.role, id = %node.get_membership().get_node_id(), %listen_address, "started");

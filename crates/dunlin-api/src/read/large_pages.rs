@@ -108,7 +108,7 @@ impl SearchPage {
             return Box::pin(fetcher.stream_hits(request, Arc::new(search), self.response, scroll_id)).await;
         }
         // A partial result is written after its deadline, and a scroll has already moved past its page.
-        let is_exempt = scroll_id.is_some() || request.read_flag("allow_partial_search_results")?;
+        let is_exempt = scroll_id.is_some() || request.allows_partial_results(request.parameters)?;
         let timeout = request.compute_remaining_time(search.timeout).filter(|_| !is_exempt);
         let reply =
             request.create_search_reply(search, self.response, scroll_id, ResponseMetadata::default());

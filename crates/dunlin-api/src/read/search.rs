@@ -85,7 +85,14 @@ impl Request<'_> {
     ) -> Result<SearchCall> {
         let options = SearchOptions {
             wait_for_writes: read_flag(parameters, "wait_for_writes")? || self.session.waits_for_writes(),
-            allow_partial_results: read_flag(parameters, "allow_partial_search_results")?,
+            allow_partial_results: self.allows_partial_results(parameters)?,
+            allow_stale_results: self.stale_preference.allows_stale_results(self.principal)
+                && !self.session.has_unlisted_searches(),
+            // An alias may restrict what an API key reads.
+            max_catalog_age: match self.principal.key_id {
+                Some(_) => self.api.config.stale_key_grace,
+                None => Duration::MAX,
+            },
             timeout: search.timeout,
             hit_content: search.get_hit_content(),
             hit_field_patterns: search.list_hit_field_patterns(),
@@ -96,6 +103,11 @@ impl Request<'_> {
             request: search.request.clone(),
             options,
         })
+    }
+
+    pub(super) fn allows_partial_results(&self, parameters: &Parameters) -> Result<bool> {
+        Ok(read_flag(parameters, "allow_partial_search_results")?
+            || self.stale_preference.allows_stale_results(self.principal))
     }
 
     /// What is left of a `timeout` that began when the request arrived.
@@ -165,7 +177,7 @@ impl Request<'_> {
         // A higher sequence number is from a view, and the connection's is from an earlier read.
         let is_checked = |&&shard: &&ShardId| {
             let sequence = response.session.get_sequence(shard);
-            response.failures.iter().all(|failure| failure.shard != shard)
+            response.failures.iter().all(|failure| failure.shard != shard || failure.stale_age.is_some())
                 || sequence > requirement.get_sequence(shard)
                 || sequence <= self.session.get_connection_sequence(shard)
         };
@@ -266,7 +278,7 @@ impl Request<'_> {
                 client.run_before_deadline(client.compute_deadline(search.timeout), target).await
             }
             (Some(reference), None) => {
-                let allows_partial_results = read_flag(parameters, "allow_partial_search_results")?;
+                let allows_partial_results = self.allows_partial_results(parameters)?;
                 Box::pin(point_in_time::decode_target(
                     self,
                     reference,

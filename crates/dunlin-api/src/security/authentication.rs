@@ -2,7 +2,8 @@
 //!
 //! Invariant: a cached key is used only if the catalog's key generation, read at most `GENERATION_VALIDITY` ago,
 //! equals one that was read before the key was. A revocation replaces the generation in the transaction that changes
-//! the key, so it reaches every node within that time, and a node that cannot reach the catalog accepts no key.
+//! the key, so it reaches every node within that time, and a node that cannot reach the catalog accepts no key. The
+//! one exception is in `stale_keys`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,8 +22,10 @@ use tokio::sync::Semaphore;
 
 use super::key_record::*;
 use super::principal::{ClusterPrivilege, Principal};
+use super::stale_keys::StaleKeys;
 use crate::transport::Request;
 use crate::transport::server::create_coordinator_error;
+use crate::transport::stale_results::StalePreference;
 
 const GENERATION_VALIDITY: Duration = Duration::from_millis(4_500);
 /// A revocation is acknowledged after this long, when no node trusts an older generation, even on a 10% slower clock.
@@ -31,7 +34,7 @@ pub(super) const REVOCATION_DELAY: Duration =
 /// An older generation is read again in the background, so that steady traffic never waits for the catalog.
 const GENERATION_REFRESH_AGE: Duration = Duration::from_millis(1_500);
 /// Ids that were never valid here cannot take more of the catalog than this.
-const MAX_UNKNOWN_KEY_LOOKUPS: usize = 256;
+pub(super) const MAX_UNKNOWN_KEY_LOOKUPS: usize = 256;
 
 pub(crate) struct Authenticator {
     cluster_secret_hash: Option<[u8; 32]>,
@@ -45,6 +48,8 @@ struct KeyCache {
     catalog: CatalogClient,
     state: Mutex<CacheState>,
     unknown_key_lookups: Semaphore,
+    /// `None` if the grace period is 0.
+    stale_keys: Option<StaleKeys>,
 }
 
 #[derive(Default)]
@@ -56,20 +61,27 @@ struct CacheState {
     keys: foldhash::HashMap<String, Arc<CachedKey>>,
 }
 
-struct CachedKey {
+pub(super) struct CachedKey {
+    /// Empty for a stale key.
     generation: Bytes,
     record: KeyRecord,
-    principal: Arc<Principal>,
+    pub principal: Arc<Principal>,
 }
 
 impl Authenticator {
-    pub fn new(cluster_secret: Option<&str>, catalog: Option<(&Environment, &CatalogClient)>) -> Self {
-        let create_cache = |(environment, catalog): (&Environment, &CatalogClient)| KeyCache {
-            environment: environment.clone(),
-            catalog: catalog.clone(),
-            state: Mutex::default(),
-            unknown_key_lookups: Semaphore::new(MAX_UNKNOWN_KEY_LOOKUPS),
-        };
+    /// The duration in `catalog` is `ApiConfig::stale_key_grace`.
+    pub fn new(
+        cluster_secret: Option<&str>,
+        catalog: Option<(&Environment, &CatalogClient, Duration)>,
+    ) -> Self {
+        let create_cache =
+            |(environment, catalog, grace): (&Environment, &CatalogClient, Duration)| KeyCache {
+                stale_keys: (!grace.is_zero()).then(|| StaleKeys::new(environment, catalog, grace)),
+                environment: environment.clone(),
+                catalog: catalog.clone(),
+                state: Mutex::default(),
+                unknown_key_lookups: Semaphore::new(MAX_UNKNOWN_KEY_LOOKUPS),
+            };
         Self {
             cluster_secret_hash: cluster_secret.map(|secret| hash_secret(secret.as_bytes())),
             administrator: Arc::new(Principal::create_without_key("admin", ClusterPrivilege::Admin)),
@@ -84,7 +96,11 @@ impl Authenticator {
 
     /// The cluster secret, or a key's `id:secret` in base64, follows `Bearer` or `Splunk`, or is any user's password. The
     /// latter may also follow `ApiKey` or `Basic`. Without a cluster secret, every request is the administrator's.
-    pub async fn authenticate_request(&self, headers: &HeaderMap) -> Result<Arc<Principal>> {
+    pub async fn authenticate_request(
+        &self,
+        headers: &HeaderMap,
+        preference: StalePreference,
+    ) -> Result<Arc<Principal>> {
         let Some(cluster_secret_hash) = &self.cluster_secret_hash else {
             return Ok(self.administrator.clone());
         };
@@ -100,7 +116,7 @@ impl Authenticator {
             .flatten()
             .find(has_key_id)
             .ok_or_else(create_credentials_error)?;
-        let key = self.keys.as_ref().ok_or_else(create_coordinator_error)?.get_key(&user).await?;
+        let key = self.keys.as_ref().ok_or_else(create_coordinator_error)?.get_key(&user, preference).await?;
         if !bool::from(hash_secret(secret.as_bytes()).ct_eq(&key.record.secret_hash)) {
             return Err(create_credentials_error());
         }
@@ -109,20 +125,46 @@ impl Authenticator {
 
     /// The current state of `principal`, for a request that was authenticated earlier. Fails as a new request would.
     /// `None` if it is no API key.
-    pub async fn revalidate_principal(&self, principal: &Principal) -> Result<Option<Arc<Principal>>> {
+    pub async fn revalidate_principal(
+        &self,
+        principal: &Principal,
+        preference: StalePreference,
+    ) -> Result<Option<Arc<Principal>>> {
         let (Some(id), Some(keys)) = (&principal.key_id, &self.keys) else { return Ok(None) };
-        keys.get_key(id).await?.get_valid_principal(id).map(Some)
+        keys.get_key(id, preference).await?.get_valid_principal(id).map(Some)
     }
 }
 
 impl Request<'_> {
     /// Fails if the request's API key has expired or was invalidated since the request arrived.
     pub async fn check_key_validity(&self) -> Result<()> {
-        self.api.authenticator.revalidate_principal(self.principal).await.map(drop)
+        self.api.authenticator.revalidate_principal(self.principal, self.stale_preference).await.map(drop)
     }
 }
 
 impl CachedKey {
+    /// Continues the usage of `previous`, unless the limits have changed.
+    pub(super) fn new(
+        id: &str,
+        record: KeyRecord,
+        generation: Bytes,
+        previous: Option<&Arc<Self>>,
+    ) -> Arc<Self> {
+        let principal = Arc::new(Principal {
+            key_id: Some(id.to_owned()),
+            name: record.name.clone(),
+            permissions: record.permissions.clone(),
+            limits: record.limits,
+            allows_stale_results: record.allows_stale_results,
+            quota: Some(Arc::new(record.create_quota())),
+            usage: previous
+                .filter(|key| key.record.limits == record.limits)
+                .map(|key| key.principal.usage.clone())
+                .unwrap_or_default(),
+        });
+        Arc::new(Self { generation, record, principal })
+    }
+
     fn get_valid_principal(&self, id: &str) -> Result<Arc<Principal>> {
         let has_passed = |time| i128::from(time) <= jiff::Timestamp::now().as_nanosecond();
         if self.record.is_invalidated || self.record.expiration_time.is_some_and(has_passed) {
@@ -154,7 +196,36 @@ fn decode_credentials(text: &str) -> Option<(String, String)> {
 }
 
 impl KeyCache {
-    async fn get_key(self: &Arc<Self>, id: &str) -> Result<Arc<CachedKey>> {
+    async fn get_key(self: &Arc<Self>, id: &str, preference: StalePreference) -> Result<Arc<CachedKey>> {
+        let Some(stale_keys) = self.stale_keys.as_ref().filter(|_| preference != StalePreference::Refused)
+        else {
+            return self.get_confirmed_key(id).await;
+        };
+        let get_stale_key = async || {
+            let key = Box::pin(stale_keys.get_key(id, self.get_last_confirmed_key(id))).await;
+            key.filter(|key| preference.allows_stale_results(&key.principal))
+        };
+        tokio::select! {
+            biased;
+            result = self.get_confirmed_key(id) => match result {
+                // The read that has failed may have begun long before this request.
+                Err(error) if error.kind.is_transient() => {
+                    self.environment.run_with_timeout(GENERATION_REFRESH_AGE, get_stale_key()).await.flatten().ok_or(error)
+                }
+                result => result,
+            },
+            Some(key) = get_stale_key() => Ok(key),
+        }
+    }
+
+    /// The key of the last generation that was read, if it is cached, and the time of that read.
+    fn get_last_confirmed_key(&self, id: &str) -> (Option<Arc<CachedKey>>, MonotonicTime) {
+        let state = self.state.lock();
+        let (generation, time) = state.generation.clone().unwrap_or_default();
+        (state.keys.get(id).filter(|key| key.generation == generation).cloned(), time)
+    }
+
+    async fn get_confirmed_key(self: &Arc<Self>, id: &str) -> Result<Arc<CachedKey>> {
         let generation = self.get_generation().await?;
         let cached_key = self.state.lock().keys.get(id).cloned();
         match cached_key {
@@ -168,19 +239,7 @@ impl KeyCache {
         let _permit = OptionFuture::from((!is_known).then(|| self.unknown_key_lookups.acquire())).await;
         let record = fetch_key(&self.catalog, id).await?.ok_or_else(create_credentials_error)?;
         let keys = &mut self.state.lock().keys;
-        let principal = Arc::new(Principal {
-            key_id: Some(id.to_owned()),
-            name: record.name.clone(),
-            permissions: record.permissions.clone(),
-            limits: record.limits,
-            quota: Some(Arc::new(record.create_quota())),
-            usage: keys
-                .get(id)
-                .filter(|key| key.record.limits == record.limits)
-                .map(|key| key.principal.usage.clone())
-                .unwrap_or_default(),
-        });
-        let key = Arc::new(CachedKey { generation, record, principal });
+        let key = CachedKey::new(id, record, generation, keys.get(id));
         keys.insert(id.to_owned(), key.clone());
         Ok(key)
     }

@@ -19,6 +19,7 @@ use super::key_record::*;
 use super::principal::{ClusterPrivilege, Grant, Permissions};
 use crate::admin::{convert_to_value, parse_stored_json};
 use crate::transport::response::create_validation_error;
+use crate::transport::stale_results::STALE_PARAMETER;
 use crate::transport::{Reply, Request};
 
 const MAX_GRANT_COUNT: usize = 256;
@@ -55,7 +56,7 @@ fn check_body_length(request: &Request) -> Result<()> {
     Ok(())
 }
 
-/// Applies `expiration`, `limits` and `metadata` to `record`. A limit that `body` omits keeps its value.
+/// Applies `expiration`, `limits`, `metadata` and `allow_stale_results` to `record`. A limit that `body` omits keeps its value.
 fn take_attributes(body: &mut ObjectReader, now: Timestamp, mut record: KeyRecord) -> Result<KeyRecord> {
     if let Some(node) = body.take_node("expiration") {
         let lifetime = node.locate_error(parse_duration(node.read_text()?))?;
@@ -70,6 +71,9 @@ fn take_attributes(body: &mut ObjectReader, now: Timestamp, mut record: KeyRecor
     }
     if let Some(metadata) = body.take_value("metadata", convert_to_value)? {
         record.metadata = metadata.to_string();
+    }
+    if let Some(is_allowed) = body.take_value(STALE_PARAMETER, Node::read_boolean)? {
+        record.allows_stale_results = is_allowed;
     }
     Ok(record)
 }
@@ -132,6 +136,7 @@ pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
             permissions: read_permissions(body.require_node("role_descriptors")?)?,
             limits: Default::default(),
             metadata: "{}".to_owned(),
+            allows_stale_results: false,
         };
         take_attributes(body, record.creation_time, record)
     })?;
@@ -269,6 +274,7 @@ pub(crate) async fn serve_listing(request: &Request<'_>) -> Result<Reply> {
             "metadata": parse_stored_json(record.metadata.as_bytes())?,
             "role_descriptors": describe_permissions(&record.permissions),
             "limits": record.limits,
+            STALE_PARAMETER: record.allows_stale_results,
         }))
     };
     let keys = list_keys(request, &ids, request.find_parameter("name")).await?;

@@ -10,6 +10,7 @@ mod limits;
 mod origin;
 mod principal;
 pub(crate) mod scope;
+mod stale_keys;
 mod tokens;
 
 pub(crate) use authentication::Authenticator;

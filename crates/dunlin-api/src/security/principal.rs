@@ -104,6 +104,8 @@ pub(crate) struct Principal {
     pub name: String,
     pub permissions: Permissions,
     pub limits: KeyLimits,
+    /// For searches that do not say so themselves.
+    pub allows_stale_results: bool,
     /// `None` if `key_id` is.
     pub quota: Option<std::sync::Arc<KeyQuota>>,
     pub(super) usage: std::sync::Arc<KeyUsage>,
@@ -121,6 +123,7 @@ impl Principal {
             name: name.to_owned(),
             permissions: Permissions { cluster, grants: Vec::new() },
             limits: KeyLimits::ADMINISTRATOR,
+            allows_stale_results: false,
             quota: None,
             usage: Default::default(),
         }

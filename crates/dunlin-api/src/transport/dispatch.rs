@@ -22,6 +22,7 @@ use super::response::Reply;
 use super::routes::{METRICS_PATH, RouteMatch, decode_path, find_route, is_scrape};
 use super::server::{Api, Connection, create_coordinator_error};
 use super::session::Session;
+use super::stale_results::StalePreference;
 use crate::security::{Access, Privileges, check_origin};
 use crate::write::policy::{OnTransientError, WritePolicy, run_handler};
 
@@ -130,11 +131,15 @@ impl Api {
             Err(allowed_methods) => return Ok(Reply::from_routing_failure(head, &allowed_methods)),
         };
         check_origin(&self.config, head, endpoint.access)?;
+        let query = head.uri.query().unwrap_or_default().as_bytes();
+        let parameters: Vec<_> = url::form_urlencoded::parse(query).into_owned().collect();
+        let stale_preference = StalePreference::read_from(endpoint, &head.headers, &parameters);
         let principal = match endpoint.access {
             Access::Public => self.authenticator.get_anonymous_principal(),
             _ => {
                 connection.permit.begin_authentication();
-                let principal = self.authenticator.authenticate_request(&head.headers).await;
+                let preference = stale_preference.clone().unwrap_or(StalePreference::Refused);
+                let principal = self.authenticator.authenticate_request(&head.headers, preference).await;
                 connection.permit.end_authentication(principal.is_ok());
                 principal?
             }
@@ -147,8 +152,7 @@ impl Api {
         let is_administration =
             endpoint.access.get_privileges() == Privileges::ADMIN && !head.method.is_safe();
         connection.is_change_running.store(is_administration, Ordering::Relaxed);
-        let query = head.uri.query().unwrap_or_default().as_bytes();
-        let parameters: Vec<_> = url::form_urlencoded::parse(query).into_owned().collect();
+        let stale_preference = stale_preference?;
         check_parameters(&parameters, endpoint.parameters)?;
         let is_pretty = read_flag(&parameters, "pretty")?;
         let path_filter = find_parameter(&parameters, "filter_path").map(PathFilter::parse).transpose()?;
@@ -195,7 +199,7 @@ impl Api {
             return Err(create_body_error());
         }
         // The client decides when the body ends, which may be long after its API key was invalidated or updated.
-        let current_principal = self.authenticator.revalidate_principal(&principal).await?;
+        let current_principal = self.authenticator.revalidate_principal(&principal, stale_preference).await?;
         let write_policy = write_policy.restrict_to(endpoint.access);
         let request = Request {
             api: self,
@@ -209,6 +213,7 @@ impl Api {
             principal: current_principal.as_ref().unwrap_or(&principal),
             privileges: endpoint.access.get_privileges(),
             session,
+            stale_preference,
             write_policy,
             start_time,
         };

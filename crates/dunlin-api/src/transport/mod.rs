@@ -19,6 +19,7 @@ pub mod response;
 pub mod routes;
 pub mod server;
 pub mod session;
+pub mod stale_results;
 pub mod streaming;
 pub mod tls;
 

@@ -13,11 +13,14 @@ use super::Reply;
 use super::filter_path::PathFilter;
 use super::server::{Api, Connection};
 use super::session::Session;
+use super::stale_results::{STALE_PARAMETER, StalePreference};
 use crate::security::{Principal, Privileges};
 use crate::write::policy::WritePolicy;
 
-/// Every endpoint accepts these. The timeouts and `wait_for_active_shards` cannot change a result.
-const COMMON_PARAMETERS: [&str; 8] = [
+/// Every endpoint accepts these. The timeouts and `wait_for_active_shards` cannot change a result. Only searches
+/// obey `STALE_PARAMETER`.
+const COMMON_PARAMETERS: [&str; 9] = [
+    STALE_PARAMETER,
     "filter_path",
     "pretty",
     "human",
@@ -51,6 +54,7 @@ pub(crate) struct Request<'a> {
     /// What the endpoint needs on each index that it touches.
     pub privileges: Privileges,
     pub session: Session,
+    pub stale_preference: StalePreference,
     pub write_policy: WritePolicy,
     pub start_time: Instant,
 }

@@ -57,6 +57,8 @@ pub struct ApiConfig {
     pub idle_timeout: Duration,
     /// After between half of this time and all of it, a connection's next response is its last.
     pub max_connection_age: Duration,
+    /// For how long after its last confirmation an API key may run searches that allow stale results.
+    pub stale_key_grace: Duration,
 }
 
 impl Default for ApiConfig {
@@ -70,6 +72,7 @@ impl Default for ApiConfig {
             // Above the idle timeouts of common clients and load balancers, so that they close first.
             idle_timeout: Duration::from_secs(620),
             max_connection_age: Duration::from_secs(20),
+            stale_key_grace: Duration::ZERO,
         }
     }
 }
@@ -150,7 +153,7 @@ impl ApiServer {
             metrics: ApiMetrics::register(environment),
             authenticator: Authenticator::new(
                 secret,
-                node.get_clients().map(|clients| (environment, &clients.catalog)),
+                node.get_clients().map(|clients| (environment, &clients.catalog, config.stale_key_grace)),
             ),
             mapping_cache: MappingCache::default(),
             schema_cache: Default::default(),

@@ -16,11 +16,12 @@ pub(crate) const SESSION_HEADER: HeaderName = HeaderName::from_static("x-dunlin-
 pub(crate) const SESSION_COOKIE_PREFIX: &str = "dunlin_session=";
 /// A response has the token twice, and all its headers must fit in 2 KB.
 const MAX_TOKEN_LENGTH: usize = 800;
+const UNLISTED_SEARCHES_PREFIX: &str = "u.";
 
 /// What a session depends on, in ascending order of what it demands of a search.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Dependency {
-    /// Only on searches. No search goes backward even without a token, so the sequence numbers may be dropped.
+    /// Only on searches. No confirmed search goes backward even without a token, so the sequence numbers may be dropped.
     #[default]
     Searches,
     /// On the writes and gets that the sequence numbers cover.
@@ -43,22 +44,27 @@ impl Dependency {
 struct ClientToken {
     dependency: Dependency,
     sequences: SessionToken,
+    /// The sequence numbers of earlier searches did not fit, so a stale view may be older than what they showed.
+    has_unlisted_searches: bool,
 }
 
 impl ClientToken {
     fn decode(text: &str) -> Result<Self> {
+        let listed_text = text.strip_prefix(UNLISTED_SEARCHES_PREFIX);
+        let (has_unlisted_searches, text) = (listed_text.is_some(), listed_text.unwrap_or(text));
         let (dependency, text) = [Dependency::Searches, Dependency::UnlistedWrites]
             .into_iter()
             .find_map(|dependency| Some((dependency, text.strip_prefix(dependency.get_prefix())?)))
             .unwrap_or((Dependency::ListedWrites, text));
-        Ok(Self { dependency, sequences: SessionToken::decode(text)? })
+        Ok(Self { dependency, sequences: SessionToken::decode(text)?, has_unlisted_searches })
     }
 
     fn encode(&self) -> Result<String> {
-        let text = [self.dependency.get_prefix(), &self.sequences.encode()?].concat();
+        let prefix = if self.has_unlisted_searches { UNLISTED_SEARCHES_PREFIX } else { "" };
+        let text = [prefix, self.dependency.get_prefix(), &self.sequences.encode()?].concat();
         match self.dependency {
             _ if text.len() <= MAX_TOKEN_LENGTH => Ok(text),
-            Dependency::Searches => Self::default().encode(),
+            Dependency::Searches => Self { has_unlisted_searches: true, ..Self::default() }.encode(),
             _ => Self { dependency: Dependency::UnlistedWrites, ..Self::default() }.encode(),
         }
     }
@@ -124,6 +130,10 @@ impl Session {
         self.token.lock().as_ref().is_some_and(|token| token.dependency == Dependency::UnlistedWrites)
     }
 
+    pub fn has_unlisted_searches(&self) -> bool {
+        self.token.lock().as_ref().is_some_and(|token| token.has_unlisted_searches)
+    }
+
     fn extend_token(&self, dependency: Dependency, sequences: &SessionToken) {
         let mut token = self.token.lock();
         let token = token.get_or_insert_default();
@@ -182,6 +192,7 @@ mod tests {
                 session = Session::read_from(&headers, Arc::default()).unwrap();
                 assert_eq!(session.waits_for_writes(), expected_wait);
                 assert_eq!(session.get_requirement() == sequences, shard_count == 50);
+                assert_eq!(session.has_unlisted_searches(), shard_count == 480 && !is_write);
             }
         }
     }

@@ -1,12 +1,12 @@
 //! The client's bounded caches.
 //!
 //! Invariants: an entry by name may be stale, which the index's shards reveal. A cached expression is never used
-//! without a check; it only lets that check be answered with "unchanged".
+//! without a check, except by a stale read. It lets that check be answered with "unchanged".
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use dunlin_core::{HashMap, HashSet, IndexUuid, Result, format_error};
+use dunlin_core::{HashMap, HashSet, IndexUuid, MonotonicTime, Result, format_error};
 use dunlin_protocol::IndexMetadata;
 use dunlin_schema::Mapping;
 use foldhash::fast::FixedState;
@@ -32,6 +32,10 @@ pub(super) struct Resolution {
     pub indexes: Arc<[ResolvedIndex]>,
     /// Whether each of `indexes` is a data stream.
     pub data_stream_flags: Arc<[bool]>,
+    /// It reflects every change that was acknowledged before this time.
+    pub confirmation_time: MonotonicTime,
+    /// Set if it is stale: when shard 0 was last asked for a newer one.
+    pub stale_read_time: Option<MonotonicTime>,
 }
 
 #[derive(Clone)]

@@ -56,8 +56,9 @@ impl CatalogClient {
         let known = self.0.cache.lock().get_expression(&lookup);
         let known_tag = known.as_ref().map(|known| known.tag);
         let request = ExclusiveLookupRequest { lookup: lookup.clone(), known_tag, tenant: self.1.tenant };
+        let send_time = self.0.environment.get_monotonic_time();
         let response = self.read_catalog(request).await?;
-        self.cache_response(vec![lookup], vec![known], response)
+        self.cache_response(vec![lookup], vec![known], response, (send_time, None))
             .pop()
             .unwrap_or_else(|| Err(format_error!(Internal, "the catalog sent no result for the look-up")))
     }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use dunlin_core::codec::measure_message;
-use dunlin_core::{HashMap, Result, format_error};
+use dunlin_core::{HashMap, MonotonicTime, Result, format_error};
 use tokio::sync::oneshot;
 
 use super::cache::Resolution;
@@ -158,7 +158,8 @@ impl CatalogClient {
             .iter()
             .zip(&known_resolutions)
             .map(|((lookup, _), known)| (lookup.clone(), known.as_ref().map(|known| known.tag)));
-        let request = LookupRequest(lookups.collect());
+        let (request, send_time) =
+            (LookupRequest(lookups.collect()), self.0.environment.get_monotonic_time());
         let response = match lane {
             Lane::Read => self.call_through_relays(request).await,
             Lane::Creation | Lane::Relay => self.call_catalog(&request).await,
@@ -173,7 +174,7 @@ impl CatalogClient {
             ..Default::default()
         });
         let (lookups, waiter_lists): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-        let resolutions = self.cache_response(lookups, known_resolutions, response);
+        let resolutions = self.cache_response(lookups, known_resolutions, response, (send_time, None));
         for (waiters, resolution) in waiter_lists.into_iter().zip(resolutions) {
             for waiter in waiters {
                 let _ = waiter.send(resolution.clone());
@@ -187,6 +188,7 @@ impl CatalogClient {
         lookups: Vec<Lookup>,
         known_resolutions: Vec<Option<Resolution>>,
         LookupResponse { results, mut mappings }: LookupResponse,
+        (confirmation_time, stale_read_time): (MonotonicTime, Option<MonotonicTime>),
     ) -> Vec<Result<Resolution>> {
         mappings.values_mut().for_each(|mapping| *mapping = mapping.clone().intern_mapping());
         let (mut cache, mut resolutions) = (self.0.cache.lock(), Vec::with_capacity(lookups.len()));
@@ -197,9 +199,15 @@ impl CatalogClient {
                         indexes.iter().map(|index| index.identity.is_data_stream).collect();
                     let indexes: Result<Arc<[_]>> =
                         indexes.into_iter().map(|index| cache.insert_index(index, &mappings)).collect();
-                    Ok(Resolution { tag, indexes: indexes?, data_stream_flags })
+                    Ok(Resolution {
+                        tag,
+                        indexes: indexes?,
+                        data_stream_flags,
+                        confirmation_time,
+                        stale_read_time,
+                    })
                 }
-                (None, Some(known)) => Ok(Resolution { tag, ..known }),
+                (None, Some(known)) => Ok(Resolution { tag, confirmation_time, stale_read_time, ..known }),
                 (None, None) => {
                     Err(format_error!(Internal, "the catalog answered \"unchanged\" to a new look-up"))
                 }

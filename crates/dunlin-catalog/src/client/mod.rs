@@ -11,6 +11,7 @@ mod expressions;
 mod lookups;
 mod peers;
 mod relays;
+mod stale_reads;
 mod write_targets;
 
 use std::sync::Arc;
@@ -27,6 +28,8 @@ use self::cache::{CatalogCache, Resolution};
 use self::expressions::TenantSemaphores;
 use self::lookups::LookupQueue;
 use self::peers::PeerList;
+pub use self::stale_reads::STALE_READ_INTERVAL;
+use self::stale_reads::StaleReads;
 use crate::limits::create_expression_queue_error;
 use crate::messages::{ConfirmedRead, Lookup, Mutation};
 use crate::names::validate_index_name;
@@ -48,6 +51,7 @@ struct CallOptions {
     scope: Option<Arc<NameScope>>,
     confirms_reads: bool,
     tenant: u64,
+    stale_reads: Option<Arc<StaleReads>>,
 }
 
 struct ClientState {
@@ -162,8 +166,10 @@ impl CatalogClient {
             .is_some_and(|deadline| self.0.environment.get_monotonic_time() < deadline);
         let mut was_queued = false;
         let lookup = self.look_up_expression(expression, options, &mut was_queued);
-        match self.run_with_timeout(if is_outage { OUTAGE_READ_TIMEOUT } else { READ_TIMEOUT }, lookup).await
-        {
+        let create_lookup = || Lookup::Expression(expression.to_owned(), options, self.1.scope.clone());
+        let lookup =
+            self.run_with_timeout(if is_outage { OUTAGE_READ_TIMEOUT } else { READ_TIMEOUT }, lookup);
+        match self.run_with_stale_fallback(lookup, create_lookup).await {
             Err(error) if error.kind == ErrorKind::Unavailable && was_queued && !is_outage => {
                 Err(create_expression_queue_error())
             }
@@ -268,7 +274,9 @@ impl CatalogClient {
 
     /// Bypasses the cache, and corrects it.
     async fn fetch_index(&self, name: &str) -> Result<Arc<IndexMetadata>> {
-        let result = self.run_lookup(Lookup::Index(name.to_owned())).await.and_then(create_write_target);
+        let create_lookup = || Lookup::Index(name.to_owned());
+        let result = self.run_with_stale_fallback(self.run_lookup(create_lookup()), create_lookup).await;
+        let result = result.and_then(create_write_target);
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::IndexNotFound) {
             self.0.cache.lock().remove_name(name);
         }

@@ -71,6 +71,10 @@ impl CatalogClient {
         self.register_forwarding_handlers::<messages::ListPoliciesRequest>(server);
         self.register_forwarding_handlers::<messages::ReadResourcesRequest>(server);
         self.register_forwarding_handlers::<messages::ListNamespacesRequest>(server);
+        let membership = &self.0.membership;
+        membership
+            .register_forwarding_handler::<messages::StaleRead<messages::ExclusiveLookupRequest>>(server);
+        membership.register_forwarding_handler::<messages::StaleRead<messages::ReadResourcesRequest>>(server);
         // The client's membership holds the server.
         let state = Arc::downgrade(&self.0);
         server.register_handler(move |CachedIndexRequest(name)| {

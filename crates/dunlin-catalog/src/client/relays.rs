@@ -90,7 +90,7 @@ impl CatalogClient {
         let resolutions = try_join_all(lookups.into_iter().map(run_lookup)).await?;
         let (mut response, mut schema_keys) = (LookupResponse::default(), HashMap::default());
         for (resolution, known_tag) in resolutions.into_iter().zip(known_tags) {
-            let Resolution { tag, indexes, data_stream_flags } = match resolution {
+            let Resolution { tag, indexes, data_stream_flags, .. } = match resolution {
                 Ok(resolution) => resolution,
                 Err(error) => {
                     response.results.push(Err(error));

@@ -18,6 +18,7 @@ mod transaction;
 mod work_budget;
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -55,6 +56,9 @@ pub trait CatalogShard: Send + Sync + 'static {
 
     /// Succeeds only if the ownership lease held at this call, as for a view: at once, unless the store is slow.
     async fn confirm_lease(&self) -> Result<()>;
+
+    /// The time since the ownership was last confirmed. `None` while the ownership lease holds.
+    fn get_unconfirmed_age(&self) -> Option<Duration>;
 
     /// Succeeds only if a store request that started after this call found the ownership intact.
     async fn confirm_ownership(&self) -> Result<()>;
@@ -94,8 +98,10 @@ impl CatalogService {
             ownership.handle_mutation(request, deadline).await
         });
         service.register_read_handler(server, |ownership, request| async move {
+            ownership.confirm_lease().await?;
             ownership.handle_exclusive_lookup(request).await
         });
+        service.register_stale_handler(server, Ownership::handle_exclusive_lookup);
         service.register_read_handler(server, |ownership, request: DescribeRequest| async move {
             let budget = || WorkBudget::create_shared(DESCRIPTION_SHARE_COUNT);
             match ownership.read_state(|state| describe_indexes(state, &request, &budget())).await {
@@ -124,12 +130,9 @@ impl CatalogService {
                 state.policies.values().filter(|policy| matches_pattern_list(&pattern, &policy.name));
             Ok(policies.map(|policy| LifecyclePolicy::clone(policy)).collect())
         });
-        service.register_reader(server, |state, ReadResourcesRequest { namespace, key }| {
-            let resources = state.resources.range((namespace.clone(), key.clone().unwrap_or_default())..);
-            let resources = resources.take_while(|(stored, _)| {
-                stored.0 == namespace && key.as_ref().is_none_or(|key| stored.1 == *key)
-            });
-            Ok(resources.map(|((_, key), value)| (key.clone(), value.clone())).collect())
+        service.register_reader(server, read_resources);
+        service.register_stale_handler(server, |ownership, request| async move {
+            ownership.read_unconfirmed_state(|state| read_resources(state, request))
         });
         service.register_reader(server, |state, ListNamespacesRequest(prefix)| {
             Ok(state.list_namespaces(&prefix))
@@ -202,6 +205,20 @@ impl CatalogService {
         });
     }
 
+    /// Serves [`StaleRead<R>`]. `handle` must not wait for the ownership lease.
+    fn register_stale_handler<R: Rpc, F>(
+        &self,
+        server: &RpcServer,
+        handle: impl Fn(Arc<Ownership>, R) -> F + Copy + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<R::Response>> + Send + 'static,
+    {
+        self.register_handler(server, move |ownership, StaleRead(request), _| async move {
+            let Some(age) = ownership.get_unconfirmed_age() else { return Ok(None) };
+            Ok(Some((handle(ownership, request).await?, age)))
+        });
+    }
+
     fn register_reader<R: Rpc>(&self, server: &RpcServer, read: fn(&CatalogState, R) -> Result<R::Response>) {
         self.register_read_handler(server, move |ownership, request| async move {
             ownership.read_state(|state| read(state, request)).await
@@ -232,6 +249,16 @@ async fn load_state(environment: &Environment, shard: &dyn CatalogShard) -> Cata
         }
         environment.sleep(RETRY_DELAY).await;
     }
+}
+
+fn read_resources(
+    state: &CatalogState,
+    ReadResourcesRequest { namespace, key }: ReadResourcesRequest,
+) -> Result<Vec<(String, Bytes)>> {
+    let resources = state.resources.range((namespace.clone(), key.clone().unwrap_or_default())..);
+    let resources = resources
+        .take_while(|(stored, _)| stored.0 == namespace && key.as_ref().is_none_or(|key| stored.1 == *key));
+    Ok(resources.map(|((_, key), value)| (key.clone(), value.clone())).collect())
 }
 
 fn describe_indexes(

@@ -1,6 +1,6 @@
 //! The catalog during one ownership of shard 0: group commit, reads, and delivery of changes to shard owners.
 //!
-//! Invariants: reads see only durable state, and only while the lease holds. Every reply to a mutation, a
+//! Invariants: reads see only durable state, and only while the lease holds, unless they report its age. Every reply to a mutation, a
 //! refusal too, waits until all that it was decided on is durable. Only durable changes are sent to shards, so a
 //! version number never denotes two contents, and a successor resumes from the same records.
 
@@ -122,19 +122,30 @@ impl Ownership {
         self.shard.confirm_ownership().await.map_err(create_ownership_error)
     }
 
+    pub async fn confirm_lease(&self) -> Result<()> {
+        self.shard.confirm_lease().await.map_err(create_ownership_error)
+    }
+
+    pub fn get_unconfirmed_age(&self) -> Option<Duration> {
+        self.shard.get_unconfirmed_age()
+    }
+
     pub async fn read_state<T>(&self, read: impl FnOnce(&CatalogState) -> Result<T>) -> Result<T> {
-        self.shard.confirm_lease().await.map_err(create_ownership_error)?;
+        self.confirm_lease().await?;
+        self.read_unconfirmed_state(read)
+    }
+
+    pub fn read_unconfirmed_state<T>(&self, read: impl FnOnce(&CatalogState) -> Result<T>) -> Result<T> {
         read(&self.durable_state.read())
     }
 
-    /// As [`Self::read_state`], for a long `read`. It takes turns with the jobs of other tenants, and fails with
+    /// As [`Self::read_unconfirmed_state`], for a long `read`. It takes turns with the jobs of other tenants, and fails with
     /// `Overloaded` if it cannot start within `EXPRESSION_QUEUE_TIMEOUT`.
     pub async fn read_state_on_cpu_pool<T: Send + 'static>(
         self: Arc<Self>,
         tenant: u64,
         mut read: impl FnOnce(&CatalogState) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.shard.confirm_lease().await.map_err(create_ownership_error)?;
         let queue_deadline = self.environment.get_monotonic_time() + EXPRESSION_QUEUE_TIMEOUT;
         loop {
             let snapshot_released = self.snapshot_released.notified();
@@ -272,8 +283,8 @@ impl Ownership {
             .await
         };
         // On a slow store both wait for it. The lease need only hold at some time during the request.
-        let (creation, lease) = futures::future::join(create_indexes, self.shard.confirm_lease()).await;
-        creation.and(lease.map_err(create_ownership_error))?;
+        let (creation, lease) = futures::future::join(create_indexes, self.confirm_lease()).await;
+        creation.and(lease)?;
         let state = self.durable_state.read();
         let mut response = LookupResponse::default();
         let generation = state.get_generation(self.id);
@@ -292,6 +303,7 @@ impl Ownership {
         Ok(response)
     }
 
+    /// The caller confirms the lease, or reports its age.
     pub async fn handle_exclusive_lookup(
         self: Arc<Self>,
         ExclusiveLookupRequest { lookup, known_tag, tenant }: ExclusiveLookupRequest,
@@ -570,6 +582,10 @@ mod tests {
 
         async fn write_entries(&self, _: Vec<(String, Option<Bytes>)>) -> Result<()> {
             Ok(())
+        }
+
+        fn get_unconfirmed_age(&self) -> Option<std::time::Duration> {
+            None
         }
 
         async fn confirm_lease(&self) -> Result<()> {

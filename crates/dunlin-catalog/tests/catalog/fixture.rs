@@ -81,6 +81,10 @@ impl CatalogShard for TestShard {
         self.check_epoch()
     }
 
+    fn get_unconfirmed_age(&self) -> Option<std::time::Duration> {
+        None
+    }
+
     async fn confirm_lease(&self) -> Result<()> {
         self.storage.lock().lease_check_count += 1;
         if self.storage.lock().is_clock_stopped { Ok(()) } else { self.check_epoch() }

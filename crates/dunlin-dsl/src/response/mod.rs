@@ -92,7 +92,7 @@ pub fn write_count_response(output: &mut Vec<u8>, response: &SearchResponse) {
 }
 
 fn write_shards(json: &mut JsonWriter, response: &SearchResponse) {
-    let failed_count = response.failures.len() as u32;
+    let failed_count = response.count_failed_shards() as u32;
     json.write_raw(r#","_shards":{"total":"#).write_integer(response.shard_count);
     json.write_raw(r#","successful":"#).write_integer(response.shard_count.saturating_sub(failed_count));
     json.write_raw(r#","skipped":0,"failed":"#).write_integer(failed_count);
@@ -101,8 +101,13 @@ fn write_shards(json: &mut JsonWriter, response: &SearchResponse) {
         for failure in &response.failures {
             json.write_separator().write_raw(r#"{"shard":"#).write_integer(failure.shard.0);
             json.write_key("index").write_string(&failure.index_name);
-            json.write_raw(r#","node":null,"reason":{"type":"#)
-                .write_string(get_error_type(failure.error.kind));
+            json.write_raw(r#","node":null,"reason":{"type":"#);
+            match failure.stale_age {
+                Some(age) => {
+                    json.write_raw(r#""stale_view","age_ms":"#).write_integer(age.as_millis() as u64)
+                }
+                None => json.write_string(get_error_type(failure.error.kind)),
+            };
             json.write_key("reason").write_string(&failure.error.message).write_raw("}}");
         }
         json.write_raw("]");

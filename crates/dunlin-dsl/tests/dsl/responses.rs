@@ -87,6 +87,7 @@ fn writes_hits_and_failures() {
         index_name: "logs".into(),
         shard: ShardId(4),
         error: format_error!(Unavailable, "no view"),
+        stale_age: None,
     });
     let body =
         json!({"sort": ["t", {"u": {"format": "yyyy"}}, "v"], "version": true, "seq_no_primary_term": true});

@@ -20,6 +20,7 @@ mod refresh;
 mod release;
 mod segment_reads;
 pub(crate) mod set_view;
+mod stale_view;
 mod streaming_merge;
 mod upload;
 mod view;

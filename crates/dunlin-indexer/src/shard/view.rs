@@ -17,6 +17,21 @@ impl Shard {
         if self.views.lock().needs_history(&request.indexes) {
             Box::pin(self.wait_for_history()).await?;
         }
+        if request.requirement != ViewRequirement::Available {
+            return self.get_confirmed_view(request).await;
+        }
+        tokio::select! {
+            biased;
+            result = self.get_confirmed_view(request) => match result {
+                Err(_) if self.get_unconfirmed_age().is_some() => {}
+                result => return result,
+            },
+            () = self.wait_for_lease_end() => {}
+        }
+        Box::pin(self.get_stale_view(request)).await
+    }
+
+    async fn get_confirmed_view(self: &Arc<Self>, request: &ShardViewRequest) -> Result<ShardView> {
         let now = self.node.get_time();
         self.confirm_lease_at(now).await?;
         let is_visible = {
@@ -43,7 +58,7 @@ impl Shard {
         minimum_sequence: SequenceNumber,
         now: MonotonicTime,
     ) -> bool {
-        requirement == ViewRequirement::Recent
+        requirement.accepts_recent_view()
             && now - views.complete_time <= self.node.config.refresh_interval * 2
             && views.complete_time >= self.node.environment.get_clock_stop_time()
             && views.sequence >= minimum_sequence

@@ -268,7 +268,7 @@ impl Views {
             return Err(stale_indexes);
         }
         let indexes = requests.iter().map(|request| self.create_index_view(request)).collect();
-        Ok(ShardView { sequence: self.sequence, indexes })
+        Ok(ShardView { sequence: self.sequence, indexes, stale_age: None })
     }
 
     fn create_index_view(&self, request: &IndexViewRequest) -> IndexView {

@@ -2,21 +2,20 @@
 //! takes that shard's view, so a root's work and its read leases do not grow with the index.
 //!
 //! Invariants: each shard's result and its fetched rows come from one view, and the request is bound to the
-//! stored kinds of those views. This path returns only complete
-//! responses. After any failure the root takes all views itself, which handles partial results and stale indexes.
+//! stored kinds of those views. This path returns only responses
+//! that are complete, apart from stale views. After any failure the root takes all views itself, which handles partial results and stale indexes.
 
 use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_core::{ErrorKind, HashSet, Result, format_error};
-use dunlin_protocol::{IndexMetadata, ViewRequirement};
+use dunlin_protocol::IndexMetadata;
 use dunlin_scheduler::{InlineSlot, Phase, SearchClass, Ticket};
 use dunlin_views::{Resolved, SnapshotRequest};
 use futures::future::try_join_all;
 
 use super::{RootSearch, run_distributed};
-use crate::SearchResponse;
 use crate::config::RECENT_SPAN;
 use crate::fan_out::FanOut;
 use crate::leaf::Execution;
@@ -28,6 +27,7 @@ use crate::prefetch::prefetch_announced_segments;
 use crate::routing::{can_search_by_shard, compute_time_range};
 use crate::shard_kinds::{ShardKinds, hash_first_values};
 use crate::units::compute_shard_unit;
+use crate::{SearchResponse, ShardFailure};
 
 /// A longer wait for a view is left to the root, so that it does not look like a slow replica.
 const SHARD_VIEW_TIMEOUT: Duration = Duration::from_secs(1);
@@ -115,6 +115,7 @@ impl RootSearch<'_> {
                 index: indexes[0].clone(),
                 shard,
                 minimum_sequence: options.session.get_sequence(shard),
+                requirement: options.get_view_requirement(),
                 kinds: kinds[0].clone(),
                 first_values_hash: known.get_hash(shard),
             };
@@ -131,14 +132,22 @@ impl RootSearch<'_> {
                     .map_err(AttemptError::into_error)?
             };
             merged.merge_result(&response.result, response.cpu_time)?;
-            Result::<_>::Ok((shard, response.sequence, response.hit_segments, response.first_values))
+            Result::<_>::Ok((
+                shard,
+                response.sequence,
+                response.stale_age,
+                response.hit_segments,
+                response.first_values,
+            ))
         };
         let searches = try_join_all((0..shards.len()).map(search_shard));
-        let (mut session, mut changes) = (options.session.clone(), Vec::new());
-        for (shard, sequence, hit_segments, first_values) in
+        let (mut session, mut changes, mut failures) = (options.session.clone(), Vec::new(), Vec::new());
+        for (shard, sequence, stale_age, hit_segments, first_values) in
             ticket.measure_phase(Phase::Leaves, searches).await?
         {
             session.advance_shard(shard, sequence);
+            failures
+                .extend(stale_age.map(|age| ShardFailure::create_stale_view(&indexes[0].name, shard, age)));
             placement.tasks.extend(hit_segments);
             changes.extend(first_values.map(|values| (shard, values)));
         }
@@ -165,7 +174,7 @@ impl RootSearch<'_> {
             field_kinds: Vec::new(),
             rows,
             shard_count,
-            failures: Vec::new(),
+            failures,
             timed_out: false,
             session,
         }))
@@ -190,8 +199,16 @@ impl SearcherNode {
     }
 
     async fn search_shard(&self, call: &ShardSearchRequest, ticket: &Ticket) -> Result<ShardSearchResponse> {
-        let ShardSearchRequest { header, request, index, shard, minimum_sequence, kinds, first_values_hash } =
-            call;
+        let ShardSearchRequest {
+            header,
+            request,
+            index,
+            shard,
+            minimum_sequence,
+            requirement,
+            kinds,
+            first_values_hash,
+        } = call;
         let kinds = slice::from_ref(kinds);
         let (indexes, mut session) = (slice::from_ref(index), dunlin_core::SessionToken::default());
         let time_range = compute_time_range(request, indexes, kinds);
@@ -200,7 +217,7 @@ impl SearcherNode {
             indexes: &[Arc::new(IndexMetadata { shards: vec![*shard], ..IndexMetadata::clone(index) })],
             start_time: time_range.start,
             session: &session,
-            requirement: ViewRequirement::Recent,
+            requirement: *requirement,
             may_use_lease: true,
             timeout: SHARD_VIEW_TIMEOUT,
         };
@@ -238,6 +255,7 @@ impl SearcherNode {
             Ok(ShardSearchResponse {
                 result,
                 sequence: snapshot.sequences.get_sequence(*shard),
+                stale_age: snapshot.parts.first().and_then(|part| part.stale_age),
                 first_values: (snapshot.parts.first().map(|part| &part.first_values))
                     .filter(|values| Some(hash_first_values(values)) != *first_values_hash)
                     .cloned(),

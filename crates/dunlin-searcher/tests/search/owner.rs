@@ -102,7 +102,7 @@ impl OwnerState {
                 view.segments = SegmentListUpdate::IndexDeleted;
             }
         }
-        Ok(ShardView { sequence: shard.sequence, indexes })
+        Ok(ShardView { sequence: shard.sequence, indexes, stale_age: None })
     }
 }
 

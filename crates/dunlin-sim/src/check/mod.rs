@@ -5,6 +5,7 @@
 
 mod bucket;
 mod reads;
+mod stale_reads;
 mod writes;
 
 use std::collections::BTreeMap;

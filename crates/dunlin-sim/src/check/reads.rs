@@ -7,7 +7,7 @@ use dunlin_core::{HashMap, IndexUuid, ShardId, matches_wildcard};
 use super::{AppliedWrite, Checker, Promise, Violation, format_violation};
 use crate::history::*;
 
-const FRESHNESS_BOUND: Duration = Duration::from_secs(5);
+pub(super) const FRESHNESS_BOUND: Duration = Duration::from_secs(5);
 
 impl Search {
     fn matches_name(&self, name: &str) -> bool {
@@ -22,7 +22,7 @@ impl Search {
         self.indexes.iter().any(|searched| searched.uuid == index && searched.shards.contains(&shard))
     }
 
-    fn describe(&self) -> String {
+    pub(super) fn describe(&self) -> String {
         let Self { expression, filter, span, session, .. } = self;
         format!(
             "the search of {expression} ({filter:?}, session {session:?}) at {:.3?}..{:.3?}",
@@ -32,7 +32,7 @@ impl Search {
 }
 
 impl<'a> Checker<'a> {
-    fn find_applied_write(&self, row: &Row) -> Option<AppliedWrite<'a>> {
+    pub(super) fn find_applied_write(&self, row: &Row) -> Option<AppliedWrite<'a>> {
         self.applied_writes.get(&parse_write_number(&row.source)?).copied()
     }
 
@@ -79,6 +79,7 @@ impl<'a> Checker<'a> {
             self.check_content(search),
             self.check_superseded_rows(search),
             self.check_order(search),
+            self.check_stale_parts(search),
         ];
         self.violations.extend(violations.into_iter().flatten());
     }
@@ -137,7 +138,8 @@ impl<'a> Checker<'a> {
             // Without a view of its home shard, an index's placement and identity may be outdated.
             let is_labelled = search.has_failure(&write.index_name, shard)
                 || !search.has_part(index, shard)
-                    && search.failed_parts.iter().any(|part| part.0 == write.index_name);
+                    && (search.failed_parts.iter().any(|part| part.0 == write.index_name)
+                        || self.may_catalog_lack_write(search, write));
             // A stopped clock also lets a deposed owner answer for the catalog or for a placement.
             let is_required = if self.settings.has_stopping_clocks {
                 is_own && search.has_part(index, shard)
@@ -163,12 +165,15 @@ impl<'a> Checker<'a> {
     }
 
     /// A result labelled partial may lack rows, but has none that was deleted or overwritten before `FRESHNESS_BOUND`.
+    /// For a stale part, that bound is added to its age.
     fn check_superseded_rows(&self, search: &Search) -> Option<Violation> {
         let due_time =
             search.span.start.checked_sub(FRESHNESS_BOUND).filter(|_| !self.settings.has_stopping_clocks)?;
         let mut returned = search.rows.iter().filter_map(|row| self.find_applied_write(row));
         let superseded = returned.find(|applied| {
-            let Position { index, sequence, .. } = applied.position;
+            let Position { index, shard, sequence, .. } = applied.position;
+            let due_time =
+                due_time.saturating_sub(self.get_stale_age(search, &applied.write.index_name, shard));
             let mut writes = self.writes_by_key.get(&(index, &applied.write.key)).into_iter().flatten();
             self.was_index_deleted(index, due_time)
                 || writes.any(|later| later.position.sequence > sequence && later.known_time <= due_time)

@@ -25,6 +25,7 @@ mod pipelines;
 mod query_strings;
 mod replay;
 mod security;
+mod stale_results;
 mod tls;
 mod transport;
 mod values;

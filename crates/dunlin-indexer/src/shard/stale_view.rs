@@ -1,0 +1,63 @@
+//! Views that an owner serves without its ownership lease, to searches that allow stale results.
+//!
+//! Invariant: such a view holds exactly the operations up to a durable sequence number, which every successor has too.
+//! So it may be cached, and its sequence number may enter a session token.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dunlin_core::limits::OWNERSHIP_LEASE;
+use dunlin_core::{Result, format_error};
+use dunlin_protocol::{ShardView, ShardViewRequest};
+
+use super::Shard;
+use crate::node::create_not_owner_error;
+
+impl Shard {
+    /// The time since the start of the last probe that ruled out a successor. `None` while the ownership lease holds.
+    pub(crate) fn get_unconfirmed_age(&self) -> Option<Duration> {
+        let now = self.node.get_time();
+        self.check_lease(now).is_err().then(|| now - self.log.get_last_confirmation_time())
+    }
+
+    pub(super) async fn wait_for_lease_end(&self) {
+        while self.get_unconfirmed_age().is_none() {
+            self.node.environment.sleep_until(self.log.get_last_confirmation_time() + OWNERSHIP_LEASE).await;
+        }
+    }
+
+    /// The view at the visible sequence number, which is at least `request.minimum_sequence`.
+    pub(super) async fn get_stale_view(self: &Arc<Self>, request: &ShardViewRequest) -> Result<ShardView> {
+        if request.minimum_sequence > self.get_durable_sequence() {
+            return Err(format_error!(
+                Unavailable,
+                "the owner of shard {} cannot reach the object store, and lacks sequence number {}",
+                self.id,
+                request.minimum_sequence
+            ));
+        }
+        self.wait_until_visible(request.minimum_sequence).await?;
+        self.views.lock().record_searches(&request.indexes, self.node.get_time());
+        loop {
+            let confirmation_time = self.log.get_last_confirmation_time();
+            let (result, complete_time) = {
+                let views = self.views.lock();
+                (views.create_view(&request.indexes), views.complete_time)
+            };
+            // A release advances past the durable sequence number, after it has stopped serving.
+            if !self.is_serving() {
+                return Err(create_not_owner_error(self.id));
+            }
+            match result {
+                Ok(view) => {
+                    let stale_age = Some(self.node.get_time() - confirmation_time.min(complete_time));
+                    return Ok(ShardView { stale_age, ..view });
+                }
+                Err(unrefreshed_indexes) => {
+                    self.seed_for_view(&unrefreshed_indexes).await?;
+                    self.refresh_for_request(unrefreshed_indexes).await?;
+                }
+            }
+        }
+    }
+}

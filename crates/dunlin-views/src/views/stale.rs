@@ -1,0 +1,86 @@
+//! What a search gets of a shard whose owner gives no view: nothing, or cached views if it allows stale results.
+//!
+//! Invariant: a cached view is used only if its sequence number is at least the session's, and is then labelled.
+
+use std::time::Duration;
+
+use dunlin_core::{Error, SequenceNumber, ShardId, Timestamp, format_error};
+use dunlin_protocol::{IndexMetadata, ViewRequirement};
+
+use super::{CachedView, SnapshotPart, SnapshotRequest, VIEW_SPANS, ViewCache, quantize_start_time};
+
+/// How long a search that has a cached view of each index waits for the owner's newer one.
+const OWNER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Replaces `OWNER_TIMEOUT` once the shard has given no confirmed view for that long.
+const OUTAGE_OWNER_TIMEOUT: Duration = Duration::from_millis(100);
+
+impl ViewCache {
+    /// The newest cached view of `index` on `shard` that covers the time range and the session of `request`.
+    fn find_cached_view(
+        &self,
+        shard: ShardId,
+        index: &IndexMetadata,
+        request: &SnapshotRequest<'_>,
+    ) -> Option<CachedView> {
+        let now = self.environment.get_wall_time();
+        // The start time of a span's view changes every quarter of the span.
+        let times = VIEW_SPANS.into_iter().flat_map(|span| [now, now - span / 4].map(|time| (time, span)));
+        let start_times = times.map(|(time, span)| quantize_start_time(time - span, time, index.uuid));
+        (start_times.chain([Timestamp::MIN]).filter(|start_time| *start_time <= request.start_time))
+            .filter_map(|start_time| self.views.peek(&(shard, index.uuid, start_time)))
+            .max_by_key(|view| (view.sequence, view.check_time))
+            .filter(|view| {
+                view.sequence >= request.session.get_sequence(shard) && view.metadata_version <= index.version
+            })
+    }
+
+    /// Completes, with the cause, when the search should use cached views instead of waiting for the owner.
+    pub(super) async fn wait_for_cached_fallback(
+        &self,
+        shard: ShardId,
+        indexes: &[u32],
+        request: &SnapshotRequest<'_>,
+    ) -> Error {
+        let is_outage = self.checker.get_outage_duration(shard) >= OWNER_TIMEOUT;
+        let timeout = if is_outage { OUTAGE_OWNER_TIMEOUT } else { OWNER_TIMEOUT };
+        let start_time = self.environment.get_monotonic_time();
+        self.environment.sleep(timeout).await;
+        let is_cached =
+            |index: &u32| self.find_cached_view(shard, &request.indexes[*index as usize], request);
+        if !indexes.iter().all(|index| is_cached(index).is_some()) {
+            return std::future::pending().await;
+        }
+        let error = format_error!(Unavailable, "its owner did not answer within {timeout:?}");
+        self.checker.begin_outage(shard, start_time, &error);
+        error
+    }
+
+    /// The parts of `indexes` after the check of `shard` has failed with `error`, and their highest sequence number.
+    pub(super) fn create_fallback_parts(
+        &self,
+        shard: ShardId,
+        indexes: &[u32],
+        request: &SnapshotRequest<'_>,
+        error: &Error,
+    ) -> (SequenceNumber, Vec<SnapshotPart>) {
+        let allows_stale = request.requirement == ViewRequirement::Available && error.kind.is_transient();
+        let (now, mut sequence) =
+            (self.environment.get_monotonic_time(), request.session.get_sequence(shard));
+        let create_part = |&index: &u32| {
+            let empty_part = SnapshotPart::from_failure(index, shard, error);
+            let view =
+                allows_stale.then(|| self.find_cached_view(shard, &request.indexes[index as usize], request));
+            let Some(view) = view.flatten() else { return empty_part };
+            sequence = sequence.max(view.sequence);
+            SnapshotPart {
+                segments: view.segments,
+                first_values: view.first_values,
+                failure: None,
+                stale_age: Some(now - view.check_time),
+                ..empty_part
+            }
+        };
+        let parts = indexes.iter().map(create_part).collect();
+        (sequence, parts)
+    }
+}
