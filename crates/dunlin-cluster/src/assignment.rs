@@ -6,17 +6,37 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dunlin_core::NodeId;
+use dunlin_core::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
+
+use crate::ZoneId;
+
+/// Set in a key whose lowest 16 bits are a `ShardId` if it is a shard unit, and otherwise a `ZoneId`.
+const AFFINITY_BIT: u64 = 1 << 62;
 
 /// Identifies a set of segments that are placed together. Only searchers know which segments those are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct UnitKey(pub u64);
 
 impl UnitKey {
-    /// `is_shard_unit` says that the segments are those of one index on one shard. It replaces the top bit of `hash`.
+    /// `is_shard_unit` says that the segments are those of one index on one shard. The top two bits of `hash` are replaced.
     pub fn new(hash: u64, is_shard_unit: bool) -> Self {
-        Self(hash << 1 >> 1 | u64::from(is_shard_unit) << 63)
+        Self(hash << 2 >> 2 | u64::from(is_shard_unit) << 63)
+    }
+
+    /// The unit of one index on `shard`.
+    pub fn from_shard(hash: u64, shard: ShardId) -> Self {
+        Self::new(hash, true).with_affinity(shard.0)
+    }
+
+    /// A unit of segments from several shards, whose owners are in `zone`.
+    pub fn from_zone(hash: u64, zone: Option<ZoneId>) -> Self {
+        let key = Self::new(hash, false);
+        zone.map_or(key, |zone| key.with_affinity(zone.0))
+    }
+
+    fn with_affinity(self, id: u16) -> Self {
+        Self(self.0 >> 16 << 16 | AFFINITY_BIT | u64::from(id))
     }
 
     pub fn is_shard_unit(self) -> bool {
@@ -53,9 +73,21 @@ pub struct AssignmentTable {
     pub units: BTreeMap<UnitKey, Arc<[Replica]>>,
     /// Ascending. The small indexes from one of these names up to the next form one unit.
     pub range_starts: Arc<[String]>,
+    /// By shard number, the zone whose searchers should serve the shard. It follows the owner's zone.
+    pub shard_zones: Arc<[Option<ZoneId>]>,
 }
 
 impl AssignmentTable {
+    pub fn get_shard_zone(&self, shard: ShardId) -> Option<ZoneId> {
+        *self.shard_zones.get(usize::from(shard.0))?
+    }
+
+    /// The zone in which the fresh segments of `unit` are built.
+    pub fn get_origin_zone(&self, unit: UnitKey) -> Option<ZoneId> {
+        let id = (unit.0 & AFFINITY_BIT != 0).then_some(unit.0 as u16)?;
+        if unit.is_shard_unit() { self.get_shard_zone(ShardId(id)) } else { Some(ZoneId(id)) }
+    }
+
     pub fn count_replicas(&self, node: NodeId) -> usize {
         self.units.values().filter(|replicas| replicas.iter().any(|replica| replica.node == node)).count()
     }
@@ -66,6 +98,7 @@ pub(crate) struct AssignmentDelta {
     /// An empty list removes the unit.
     units: Vec<(UnitKey, Arc<[Replica]>)>,
     range_starts: Option<Arc<[String]>>,
+    shard_zones: Option<Arc<[Option<ZoneId>]>>,
 }
 
 impl AssignmentDelta {
@@ -80,12 +113,16 @@ impl AssignmentDelta {
                 .chain(removed.map(|key| (*key, Arc::default())))
                 .collect(),
             range_starts: (old.range_starts != new.range_starts).then(|| new.range_starts.clone()),
+            shard_zones: (old.shard_zones != new.shard_zones).then(|| new.shard_zones.clone()),
         }
     }
 
     pub fn apply_to_table(self, table: &mut Arc<AssignmentTable>) {
         if let Some(range_starts) = self.range_starts {
             Arc::make_mut(table).range_starts = range_starts;
+        }
+        if let Some(shard_zones) = self.shard_zones {
+            Arc::make_mut(table).shard_zones = shard_zones;
         }
         for (key, replicas) in self.units {
             match replicas.is_empty() {

@@ -4,10 +4,12 @@
 //! no promise depends on it.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_core::{Epoch, NodeId, ShardId, Timestamp};
+use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, AssignmentTable};
@@ -63,7 +65,16 @@ impl Zone {
     pub fn as_str(&self) -> &str {
         &self.0
     }
+
+    /// `None` for the default zone.
+    pub fn compute_id(&self) -> Option<ZoneId> {
+        (!self.0.is_empty()).then(|| ZoneId(FixedState::default().hash_one(self) as u16))
+    }
 }
+
+/// A hash of a zone's name. Placement treats two zones with equal ids as one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ZoneId(pub(crate) u16);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {

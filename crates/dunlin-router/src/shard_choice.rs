@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dunlin_cluster::ClusterState;
+use dunlin_cluster::{ClusterState, Zone};
 use dunlin_core::{HashMap, HashSet, MonotonicTime, ShardId};
 use parking_lot::Mutex;
 
@@ -41,23 +41,49 @@ pub(crate) fn choose_shard(
     slow_shards: &HashSet<ShardId>,
     random_number: u64,
     cluster: &ClusterState,
+    local_zone: Option<&Zone>,
 ) -> Option<ShardId> {
     let slow_count = shards.iter().filter(|shard| slow_shards.contains(shard)).count();
     if slow_count == 0 || 2 * slow_count > shards.len() {
-        return draw_shard(shards, random_number, cluster);
+        return draw_shard(shards, random_number, cluster, local_zone);
     }
     let other_shards: Vec<_> = shards.iter().copied().filter(|shard| !slow_shards.contains(shard)).collect();
-    draw_shard(&other_shards, random_number, cluster)
+    draw_shard(&other_shards, random_number, cluster, local_zone)
 }
 
-/// A random shard, or a second random one if the first one's owner is busy and the second one's has less load.
+/// A random shard whose owner is in `local_zone`. A zone with less than its share of `shards` keeps only that fraction of
+/// its writes, and returns `None` for the rest.
+fn draw_local_shard(
+    shards: &[ShardId],
+    draw: u32,
+    cluster: &ClusterState,
+    local_zone: &Zone,
+) -> Option<ShardId> {
+    let (mut zones, mut local_shards) = (Vec::new(), Vec::new());
+    for (shard, owner) in shards.iter().filter_map(|shard| Some((*shard, cluster.get_shard_owner(*shard)?))) {
+        zones.extend((!zones.contains(&&owner.zone)).then_some(&owner.zone));
+        local_shards.extend((owner.zone == *local_zone).then_some(shard));
+    }
+    let is_kept = zones.len() > 1 && (draw >> 16) as usize % shards.len() < local_shards.len() * zones.len();
+    is_kept.then(|| local_shards[draw as usize % local_shards.len()])
+}
+
+/// A random shard, preferably in `local_zone`, or a second random one if the first one's owner is busy and the second one's has less load.
 /// That relieves an indexer without a shard move, and at most doubles another shard's share.
-fn draw_shard(shards: &[ShardId], random_number: u64, cluster: &ClusterState) -> Option<ShardId> {
+fn draw_shard(
+    shards: &[ShardId],
+    random_number: u64,
+    cluster: &ClusterState,
+    local_zone: Option<&Zone>,
+) -> Option<ShardId> {
     if shards.len() <= 1 {
         return shards.first().copied();
     }
     let [first, second] =
         [random_number as u32, (random_number >> 32) as u32].map(|draw| shards[draw as usize % shards.len()]);
+    let first = local_zone
+        .and_then(|zone| draw_local_shard(shards, random_number as u32, cluster, zone))
+        .unwrap_or(first);
     let get_load_percent = |shard| cluster.get_shard_owner(shard).map(|owner| owner.load_percent);
     let prefers_second =
         get_load_percent(first).zip(get_load_percent(second)).is_some_and(|(first, second)| {
@@ -80,8 +106,9 @@ mod tests {
         let (slow_shards, now) = (SlowShards::default(), MonotonicTime::default());
         let list_choices = |time| {
             let (shards, slow_shards) = ([0, 1, 2].map(ShardId), slow_shards.list_shards(time));
-            [0, 1, 2]
-                .map(|draw| choose_shard(&shards, &slow_shards, draw, &ClusterState::default()).unwrap().0)
+            [0, 1, 2].map(|draw| {
+                choose_shard(&shards, &slow_shards, draw, &ClusterState::default(), None).unwrap().0
+            })
         };
         slow_shards.record_batch(ShardId(0), Some(Duration::from_secs(1)), now);
         slow_shards.record_batch(ShardId(1), Some(Duration::from_millis(300)), now);
@@ -89,6 +116,32 @@ mod tests {
         assert_eq!(list_choices(now + AVOIDANCE_PERIOD), [0, 1, 2]);
         [0, 1].into_iter().for_each(|shard| slow_shards.record_batch(ShardId(shard), None, now));
         assert_eq!(list_choices(now), [0, 1, 2]);
+    }
+
+    #[tokio::test]
+    async fn prefers_local_zone_within_its_share_and_capacity() {
+        let environment = dunlin_core::Environment::create_seeded(1);
+        for (zone_names, local_load_percent, expected_percents) in
+            [("abc", 10, 100..=100), ("abbbcc", 10, 53..=63), ("abc", 90, 28..=38), ("bc", 10, 0..=0)]
+        {
+            let (mut cluster, local_zone) = (ClusterState::default(), Zone::new("a"));
+            for (id, name) in (0..).map(NodeId).zip(zone_names.chars()) {
+                let (zone, load_percent) =
+                    (Zone::new(&name.to_string()), if name == 'a' { local_load_percent } else { 10 });
+                let member =
+                    Member { zone, load_percent, ..Member::new(id, Role::Indexer, Address::new("indexer")) };
+                cluster.members.insert(id, Arc::new(member));
+                cluster.shard_owners.push(Some(id));
+            }
+            let shards: Vec<_> = (0..zone_names.len() as u16).map(ShardId).collect();
+            let is_draw_local = |_: &u32| {
+                let shard =
+                    draw_shard(&shards, environment.generate_random_u64(), &cluster, Some(&local_zone));
+                cluster.get_shard_owner(shard.unwrap()).unwrap().zone == local_zone
+            };
+            let local_percent = (0..10_000).filter(is_draw_local).count() / 100;
+            assert!(expected_percents.contains(&local_percent), "{zone_names}: {local_percent}");
+        }
     }
 
     #[test]
@@ -105,7 +158,8 @@ mod tests {
             }
             let mut counts = [0; 3];
             for draw in 0..9 {
-                let shard = draw_shard(&[0, 1, 2].map(ShardId), (draw / 3) << 32 | (draw % 3), &cluster);
+                let shard =
+                    draw_shard(&[0, 1, 2].map(ShardId), (draw / 3) << 32 | (draw % 3), &cluster, None);
                 counts[usize::from(shard.unwrap().0)] += 1;
             }
             assert_eq!(counts, expected_counts);

@@ -510,8 +510,9 @@ impl Router {
             Default::default(),
         );
         let (random_number, cluster) = (progress.random_number, self.membership.get_state());
+        let local_zone = cluster.get_member(self.membership.get_node_id()).map(|member| &member.zone);
         let draw_shard = |index: &Option<Arc<IndexMetadata>>| {
-            choose_shard(&index.as_ref()?.shards, &progress.slow_shards, random_number, &cluster)
+            choose_shard(&index.as_ref()?.shards, &progress.slow_shards, random_number, &cluster, local_zone)
         };
         let drawn_shards: Vec<_> = progress.indexes.iter().map(draw_shard).collect();
         for (item_index, timestamp) in std::mem::take(&mut progress.unrouted_items) {

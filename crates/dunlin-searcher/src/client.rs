@@ -419,13 +419,19 @@ impl SearchClient {
             && metadata[0].shards.len() >= MIN_WIDE_SHARD_COUNT;
         let set_unit = (metadata.len() >= self.min_set_index_count).then(|| compute_set_unit(&metadata));
         let preference = match request.size {
-            _ if set_unit.is_some() => ReplicaPreference { local_node: None, search_hash: 0, random },
-            // An aggregation's response is small, so the hop to the replica that has its results cached is cheap.
-            0 if !is_wide => {
-                ReplicaPreference { local_node: None, search_hash: hash_search_shape(&request), random }
+            _ if set_unit.is_some() => {
+                ReplicaPreference { local_node: None, prefers_local_zone: false, search_hash: 0, random }
             }
+            // An aggregation's response is small, so the hop to the replica that has its results cached is cheap.
+            0 if !is_wide => ReplicaPreference {
+                local_node: None,
+                prefers_local_zone: false,
+                search_hash: hash_search_shape(&request),
+                random,
+            },
             _ => ReplicaPreference {
                 local_node: Some(self.peers.membership.get_node_id()),
+                prefers_local_zone: true,
                 search_hash: random,
                 random,
             },
@@ -433,7 +439,8 @@ impl SearchClient {
         let attempt = async || {
             let topology = self.peers.topology.get_topology();
             // The root of a longer range caches a long view of every shard, so one unit's replicas take all of those.
-            let fixed_preference = ReplicaPreference { local_node: None, search_hash: 0, random };
+            let fixed_preference =
+                ReplicaPreference { local_node: None, prefers_local_zone: false, search_hash: 0, random };
             let unit = set_unit.unwrap_or_else(|| {
                 select_root_unit(
                     &topology,

@@ -46,6 +46,7 @@ impl SearcherNode {
         let random = self.environment.generate_random_u64();
         ReplicaPreference {
             local_node: Some(self.local_member.id),
+            prefers_local_zone: search_hash.is_none(),
             search_hash: search_hash.unwrap_or(random),
             random,
         }

@@ -191,6 +191,12 @@ impl Peers {
         member.id == self.membership.get_node_id()
     }
 
+    /// True if this node is no member.
+    pub(crate) fn is_in_local_zone(&self, member: &Member) -> bool {
+        let state = self.membership.get_state();
+        state.get_member(self.membership.get_node_id()).is_none_or(|local| local.zone == member.zone)
+    }
+
     /// Whether `node` has missed a probe, or the leader has found it cut off from its peers or the store.
     pub(crate) fn is_suspect(&self, node: NodeId) -> bool {
         self.membership.get_state().get_member(node).is_some_and(|member| !member.is_live())
@@ -200,7 +206,11 @@ impl Peers {
     /// Another searcher that serves the fetches of a segment, and so may have all of it.
     pub(crate) fn find_home(&self, topology: &Topology, placement: SegmentPlacement) -> Option<Arc<Member>> {
         let members = topology.list_serving_replicas(placement.fetch_unit?);
-        members.into_iter().find(|member| !self.is_local(member) && !self.is_suspect(member.id)).cloned()
+        members
+            .into_iter()
+            .filter(|member| !self.is_local(member) && !self.is_suspect(member.id))
+            .min_by_key(|member| !self.is_in_local_zone(member))
+            .cloned()
     }
 
     /// How long requests to `node` have lately waited.

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use dunlin_cluster::{ReplicaReport, ReplicaState, UnitKey};
 use dunlin_core::MonotonicTime;
+use dunlin_protocol::SegmentLocation;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::fill::{ChunkRead, FillCause, split_reads};
+use crate::fill::{ChunkRead, FillCause, StoreAccess, split_reads};
 use crate::messages::WorkingSetRequest;
 use crate::node::SearcherNode;
 use crate::units::mix_hashes;
@@ -140,6 +141,12 @@ impl LocalReplicas {
             let mut reads = self.list_missing_reads(unit).await;
             reads
                 .retain(|read| !read.source.is_recent || read.source.byte_count >= MIN_STANDBY_SEGMENT_BYTES);
+            let (peers, topology) = (&self.node.peers, self.node.peers.topology.get_topology());
+            // Without a sibling in its zone, it reads the store once a segment is committed.
+            if !topology.list_serving_replicas(unit).iter().any(|member| peers.is_in_local_zone(member)) {
+                reads.retain(|read| read.source.location != SegmentLocation::Fresh);
+                reads.iter_mut().for_each(|read| read.store_access = StoreAccess::Preferred);
+            }
             self.node.reads.loader.load_paced(&reads, FillCause::Standby).await;
             self.node.environment.sleep(self.node.environment.apply_jitter(STANDBY_LOAD_INTERVAL)).await;
         }

@@ -31,7 +31,7 @@ use futures::future::{maybe_done, try_join_all};
 use crate::dispatch::TaskGroup;
 use crate::leaf::{Execution, create_step_options, is_segment_failure};
 use crate::load_meter::RequestCost;
-use crate::messages::{RootRequest, RootResponse, RootTarget, SegmentTask};
+use crate::messages::{LeafRequest, RootRequest, RootResponse, RootTarget, SegmentTask};
 use crate::node::SearcherNode;
 use crate::peers::AttemptError;
 use crate::placement::Placement;
@@ -489,7 +489,11 @@ async fn run_distributed(
     if execution.request.size > 0 && execution.indexes.len() == 1 {
         execution.node.environment.run_with_timeout(LOCAL_HEAD_START, local.as_mut()).await;
     }
-    let leaves = try_join_all(groups.iter().map(|group| run_leaf(execution, group)));
+    // Every request is created before any cached result is merged, which would change the cache keys of later ones.
+    let requests =
+        Vec::from_iter(groups.iter().map(|group| execution.create_leaf_request(&group.task_indexes)));
+    let leaves =
+        try_join_all(groups.iter().zip(requests).map(|(group, request)| run_leaf(execution, group, request)));
     let local = async {
         local.as_mut().await;
         local.as_mut().take_output().unwrap_or(Ok(()))
@@ -498,10 +502,13 @@ async fn run_distributed(
 }
 
 /// Runs the tasks of `group` on one of its candidates, and merges their result.
-async fn run_leaf(execution: &Execution<'_>, group: &TaskGroup) -> Result<()> {
-    let TaskGroup { candidates, hedging, task_indexes } = group;
+async fn run_leaf(
+    execution: &Execution<'_>,
+    group: &TaskGroup,
+    (request, sent_indexes): (LeafRequest, Vec<usize>),
+) -> Result<()> {
+    let TaskGroup { candidates, hedging, .. } = group;
     let node = execution.node;
-    let (request, sent_indexes) = execution.create_leaf_request(task_indexes);
     if sent_indexes.is_empty() {
         return Ok(());
     }

@@ -17,6 +17,8 @@ const FALLBACK_COUNT: usize = 6;
 pub(crate) struct ReplicaPreference {
     /// Is chosen if it is a replica, which saves a request.
     pub local_node: Option<NodeId>,
+    /// Otherwise a replica in the zone of `local_node` is. It suits large responses, but spreads cached results.
+    pub prefers_local_zone: bool,
     /// Equal for repeats of a search, which then find their results cached.
     pub search_hash: u64,
     pub random: u64,
@@ -70,7 +72,14 @@ impl Topology {
         let replicas = self.list_replicas(unit, ReplicaState::is_serving);
         let mut replicas: Vec<_> = replicas.filter(|member| !member.is_ejected()).collect();
         if replicas.is_empty() {
-            let find_default = || self.searchers.iter().max_by_key(|member| mix_hashes(unit.0, member.id.0));
+            let origin_zone = self.state.assignment.get_origin_zone(unit);
+            let compute_score = |member: &&Arc<Member>| {
+                (
+                    origin_zone.is_some() && member.zone.compute_id() == origin_zone,
+                    mix_hashes(unit.0, member.id.0),
+                )
+            };
+            let find_default = || self.searchers.iter().max_by_key(compute_score);
             replicas.extend(self.list_spare_replicas(unit).next().or_else(find_default));
         }
         replicas
@@ -94,10 +103,16 @@ impl Topology {
     pub(crate) fn rank_searchers(&self, unit: UnitKey, preference: &ReplicaPreference) -> Ranking<'_> {
         let mut members = self.list_serving_replicas(unit);
         let warm_count = members.len();
+        let local_member = preference.local_node.filter(|_| preference.prefers_local_zone);
+        let local_zone = local_member.and_then(|node| self.state.get_member(node)).map(|member| &member.zone);
         // By the node's id, not its index, which changes when replicas are dropped.
         let compute_score = |index: &usize| {
-            let node = members[*index].id;
-            (Some(node) == preference.local_node, mix_hashes(preference.search_hash ^ unit.0, node.0))
+            let (node, is_in_local_zone) = (members[*index].id, Some(&members[*index].zone) == local_zone);
+            (
+                Some(node) == preference.local_node,
+                is_in_local_zone,
+                mix_hashes(preference.search_hash ^ unit.0, node.0),
+            )
         };
         if let Some(index) = (0..warm_count).max_by_key(compute_score) {
             members.swap(0, index);

@@ -2,7 +2,7 @@
 //!
 //! | Unit | Segments |
 //! |---|---|
-//! | Range | Those of the small, rarely searched indexes in one range of names |
+//! | Range | Those of the small, rarely searched indexes in one range of names, on the shards of one zone |
 //! | Shard | Those of any other index on one shard |
 //! | Slot | Large segments that are older than an hour or do not fit in their shard unit, by hash of their period |
 //!
@@ -46,7 +46,7 @@ pub(crate) fn hash_segment(segment: SegmentId) -> u64 {
 
 /// The key of `index` on `shard` in the assignment table.
 pub fn compute_shard_unit(index: IndexUuid, shard: ShardId) -> UnitKey {
-    UnitKey::new(mix_hashes(hash_index(index), shard.0.into()), true)
+    UnitKey::from_shard(mix_hashes(hash_index(index), shard.0.into()), shard)
 }
 
 /// The slot that a segment shares with its neighbours in time, one to two times `period_rows` rows in all.
@@ -72,7 +72,10 @@ pub(crate) fn find_unit(table: &AssignmentTable, index: &IndexMetadata, shard: S
     }
     let earlier_starts =
         &table.range_starts[..table.range_starts.partition_point(|start| *start <= index.name)];
-    UnitKey::new(xxh3_64(earlier_starts.last().map_or(&[], String::as_bytes)), false)
+    UnitKey::from_zone(
+        xxh3_64(earlier_starts.last().map_or(&[], String::as_bytes)),
+        table.get_shard_zone(shard),
+    )
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -54,6 +54,8 @@ pub(crate) async fn serve_nodes(request: &Request<'_>) -> Result<Reply> {
             format_cell(format!("{:?}", member.role).to_lowercase()),
             format_cell(if state.leader == Some(member.id) {
                 "leader".into()
+            } else if member.is_ready() && member.quarantine.is_some() {
+                "quarantined".into()
             } else {
                 format!("{:?}", member.status).to_lowercase()
             }),

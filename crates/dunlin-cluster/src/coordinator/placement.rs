@@ -11,7 +11,7 @@ use dunlin_core::{MonotonicTime, NodeId, ShardId};
 
 use super::CoordinatorConfig;
 use super::health::EjectionCause;
-use crate::{Member, ShardLoad};
+use crate::{Member, ShardLoad, Zone};
 
 /// The share of a new one-second sample in a smoothed rate.
 const SMOOTHING_FACTOR: f64 = 0.1;
@@ -106,6 +106,10 @@ enum BalancingGoal {
     Fill(BTreeSet<NodeId>),
     /// Move shards from the indexers above `OVERLOADED_RATIO`.
     Offload,
+}
+
+fn list_zones<'a>(indexers: &[IndexerLoad<'a>]) -> BTreeMap<NodeId, &'a Zone> {
+    indexers.iter().map(|indexer| (indexer.member.id, &indexer.member.zone)).collect()
 }
 
 /// The total weight of each indexer that can take shards.
@@ -238,8 +242,19 @@ impl ShardPlacer {
             .map(|index| (index, find_preferred_owner(index)))
             .collect();
         orphans.sort_by_key(|&(index, owner)| (owner.is_none(), std::cmp::Reverse(weights[index] as u64)));
+        let zones = list_zones(indexers);
+        let max_total = OVERLOADED_RATIO * weights.iter().sum::<f64>() / totals.0.len() as f64;
         for (index, owner) in &mut orphans {
-            *owner = owner.or(totals.find_lightest());
+            // The shard of a draining indexer stays in its zone, unless that would overload its next owner.
+            let is_draining = |indexer: &&IndexerLoad| {
+                Some(indexer.member.id) == owners[*index] && indexer.member.is_live()
+            };
+            let neighbor = indexers.iter().find(is_draining).and_then(|source| {
+                let neighbors = totals.0.iter().filter(|(id, _)| *zones[id] == source.member.zone);
+                let (id, total) = neighbors.min_by(|left, right| left.1.total_cmp(right.1))?;
+                (total + weights[*index] <= max_total).then_some(*id)
+            });
+            *owner = owner.or(neighbor).or(totals.find_lightest());
             totals.add_weight(*owner, weights[*index]);
         }
         orphans
@@ -321,10 +336,15 @@ impl ShardPlacer {
             return;
         };
         self.displacement_times.retain(|_, time| now - *time < DISPLACEMENT_RETENTION);
+        // A shard that stays in its zone keeps its searchers.
+        let zones = list_zones(indexers);
+        let get_zone = |id: NodeId| zones.get(&id);
         for _ in 0..owners.len().div_ceil(SHARDS_PER_MOVE).max(MIN_MOVES_PER_STEP) {
-            let is_displaced = |index| self.displacement_times.contains_key(&index);
+            let is_displaced = |index, _| self.displacement_times.contains_key(&index);
+            let is_within_zone = |index: usize, target| owners[index].and_then(get_zone) == get_zone(target);
             let Some((index, target)) = find_move(owners, &weights, &totals, mean, goal, is_displaced)
-                .or_else(|| find_move(owners, &weights, &totals, mean, goal, |_| true))
+                .or_else(|| find_move(owners, &weights, &totals, mean, goal, is_within_zone))
+                .or_else(|| find_move(owners, &weights, &totals, mean, goal, |_, _| true))
             else {
                 self.goal = None;
                 return;
@@ -350,7 +370,7 @@ fn find_move(
     totals: &Totals,
     mean: f64,
     goal: &BalancingGoal,
-    is_candidate: impl Fn(usize) -> bool,
+    is_candidate: impl Fn(usize, NodeId) -> bool,
 ) -> Option<(usize, NodeId)> {
     let totals = totals.list_ascending();
     let (&(target, target_total), source_ratio) = match goal {
@@ -367,7 +387,7 @@ fn find_move(
                 .filter(|&index| {
                     // A gap of many shards cannot be narrowed by a tenth in one move.
                     owners[index] == Some(source)
-                        && is_candidate(index)
+                        && is_candidate(index, target)
                         && gap > 0.15 * mean
                         && (gap - 2.0 * weights[index]).abs() < gap - 0.1 * gap.min(weights[index])
                 })
@@ -387,7 +407,7 @@ mod tests {
         let (mut owners, weights) = (vec![Some(NodeId(0)); 480], vec![1.0; 480]);
         let mut totals = Totals((0..60).map(|id| (NodeId(id), if id == 0 { 480.0 } else { 0.0 })).collect());
         let goal = BalancingGoal::Fill((1..60).map(NodeId).collect());
-        while let Some((index, target)) = find_move(&owners, &weights, &totals, 8.0, &goal, |_| true) {
+        while let Some((index, target)) = find_move(&owners, &weights, &totals, 8.0, &goal, |_, _| true) {
             totals.add_weight(owners[index].replace(target), -1.0);
             totals.add_weight(Some(target), 1.0);
         }
@@ -400,9 +420,9 @@ mod tests {
         let weights: Vec<_> = (0..24).map(|index| [1.15, 1.0, 0.85][index / 8]).collect();
         let totals = Totals([(NodeId(0), 9.2), (NodeId(1), 8.0), (NodeId(2), 6.8)].into());
         let find_fill = |id| {
-            find_move(&owners, &weights, &totals, 8.0, &BalancingGoal::Fill([NodeId(id)].into()), |_| true)
+            find_move(&owners, &weights, &totals, 8.0, &BalancingGoal::Fill([NodeId(id)].into()), |_, _| true)
         };
         assert_eq!((find_fill(2), find_fill(1)), (Some((1, NodeId(2))), None));
-        assert_eq!(find_move(&owners, &weights, &totals, 8.0, &BalancingGoal::Offload, |_| true), None);
+        assert_eq!(find_move(&owners, &weights, &totals, 8.0, &BalancingGoal::Offload, |_, _| true), None);
     }
 }

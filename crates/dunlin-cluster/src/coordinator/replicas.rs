@@ -2,7 +2,7 @@
 //!
 //! Invariants: a unit enters the table on the searchers that already serve it, so a join moves nothing. A replica
 //! count follows the request rate and the CPU cost, never a delay. A replica moves only if its searcher drains, is
-//! ejected or is overloaded, and it serves until its replacement does.
+//! ejected, is overloaded or is outside the unit's origin zone, and it serves until its replacement does.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,14 +11,17 @@ use std::time::Duration;
 use dunlin_core::{MonotonicTime, NodeId, Timestamp};
 
 use self::capacity::{Capacity, Demand};
+use self::zones::{choose_zone, list_shard_zones, move_replica_to_origin};
 use crate::ReplicaState::{Draining, Loading, Serving, Standby};
 use crate::{
     AssignmentTable, Member, MemberStatus, Replica, ReplicaReport, ReplicaState, Role, UnitKey, UnitLoad,
+    ZoneId,
 };
 
 mod capacity;
 #[cfg(test)]
 mod tests;
+mod zones;
 
 const PLAN_INTERVAL: Duration = Duration::from_secs(1);
 /// The minimum time between plans after an urgent report or a change of members.
@@ -75,6 +78,7 @@ struct UnitHistory {
     /// When its current `Loading` replicas were first added.
     loading_time: MonotonicTime,
     is_large: bool,
+    origin_zone: Option<ZoneId>,
 }
 
 impl UnitHistory {
@@ -86,6 +90,7 @@ impl UnitHistory {
             fully_used_time: now,
             loading_time: now,
             is_large: false,
+            origin_zone: None,
         }
     }
 
@@ -150,6 +155,7 @@ impl ReplicaPlanner {
         &mut self,
         table: &mut Arc<AssignmentTable>,
         members: &BTreeMap<NodeId, Arc<Member>>,
+        shard_owners: &[Option<NodeId>],
         now: MonotonicTime,
     ) -> bool {
         let elapsed = now - self.plan_time;
@@ -185,9 +191,10 @@ impl ReplicaPlanner {
             self.next_rebalance_time = now + PLAN_INTERVAL;
         }
         // One unit in each interval.
-        let mut may_add_standby = may_rebalance;
+        let (mut may_add_standby, mut may_change_zone) = (may_rebalance, may_rebalance);
         for ((key, listed), history) in ordered {
             charge_replicas(&mut capacity, history, listed, -1.0);
+            history.origin_zone = table.get_origin_zone(*key);
             let mut replicas = listed.to_vec();
             replicas.retain(|replica| members.contains_key(&replica.node));
             if count_replicas(&replicas, Loading) == 0 {
@@ -199,6 +206,7 @@ impl ReplicaPlanner {
             if may_rebalance {
                 move_overloaded_replica(&mut replicas, history, &mut capacity);
             }
+            may_change_zone = may_change_zone && !move_replica_to_origin(&mut replicas, history, &capacity);
             let is_loaded =
                 |node| self.reports.get(&node).is_some_and(|(report, _)| report.loaded_units.contains(key));
             advance_states(&mut replicas, history, &capacity, is_loaded, now);
@@ -213,9 +221,11 @@ impl ReplicaPlanner {
             }
         }
         units.retain(|_, replicas| !replicas.is_empty());
-        let has_changed = units != table.units;
+        let shard_zones = list_shard_zones(table, members, shard_owners, &capacity, may_rebalance);
+        let has_changed = units != table.units || shard_zones != table.shard_zones;
         if has_changed {
-            *table = Arc::new(AssignmentTable { units, range_starts: table.range_starts.clone() });
+            *table =
+                Arc::new(AssignmentTable { units, range_starts: table.range_starts.clone(), shard_zones });
         }
         has_changed
     }
@@ -327,16 +337,18 @@ fn resize_unit(
             standby.state = Serving;
         } else if count_replicas(replicas, Loading) < (source_count as f32 * loads_per_source) as usize {
             replicas.retain(|replica| replica.state != Standby);
-            replicas.extend(
-                capacity.choose_searcher(replicas, demand).map(|node| Replica { node, state: Loading }),
-            );
+            let node =
+                capacity.choose_searcher(replicas, demand, choose_zone(replicas, Loading, history, capacity));
+            replicas.extend(node.map(|node| Replica { node, state: Loading }));
         }
     }
     if count <= max_count || count_replicas(replicas, Loading) > 0 {
         history.fully_used_time = now;
     } else if now - history.fully_used_time >= SHRINK_DELAY {
         // Scale-in stops the newest searchers first.
-        replicas.sort_by_key(|replica| capacity.get_join_number(replica.node));
+        let is_remote =
+            |node| max_count <= zones::MAX_ORIGIN_COUNT && capacity.get_zone(node) != history.origin_zone;
+        replicas.sort_by_key(|replica| (is_remote(replica.node), capacity.get_join_number(replica.node)));
         let serving = replicas.iter_mut().filter(|replica| replica.state == Serving);
         serving.skip(max_count).for_each(|replica| replica.state = Standby);
     }
@@ -361,7 +373,8 @@ fn resize_standbys(
         && std::mem::take(may_add)
     {
         for _ in replicas.len()..warm_count as usize {
-            let node = capacity.choose_searcher(replicas, history.compute_demand(warm_count as usize));
+            let zone = choose_zone(replicas, Standby, history, capacity);
+            let node = capacity.choose_searcher(replicas, history.compute_demand(warm_count as usize), zone);
             replicas.extend(node.map(|node| Replica { node, state: Standby }));
         }
     }

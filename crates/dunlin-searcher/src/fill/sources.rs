@@ -79,7 +79,11 @@ impl ChunkLoader {
                     Source::Parent => tree
                         .find_position(&load.source)
                         .filter(|position| position.level <= load.level)
-                        .map(|position| position.parent),
+                        .map(|position| position.parent)
+                        // Reads of the store are not billed as traffic between zones.
+                        .filter(|parent| {
+                            load.store_access != StoreAccess::Preferred || self.peers.is_in_local_zone(parent)
+                        }),
                     _ => state.get_shard_owner(load.source.segment.shard).cloned(),
                 };
                 match member {

@@ -3,11 +3,13 @@
 //! The serving replicas of a unit form a tree with `FAN_IN` children per node, whose top reads the origin. The
 //! loading replicas form another below that top, and standbys are its children. Each segment orders the replicas
 //! differently, so all of them send equally much.
+//!
+//! The top is in the owner's zone if any replica is. Each other zone has a subtree below it, so a chunk enters a zone once.
 
 use std::sync::Arc;
 
 use dunlin_cluster::{Member, ReplicaState, UnitKey};
-use dunlin_core::SegmentId;
+use dunlin_core::{NodeId, SegmentId};
 
 use super::SegmentSource;
 use crate::peers::Peers;
@@ -55,18 +57,56 @@ impl<'a> FillTree<'a> {
             self.topology.list_replicas(unit, |state| state == ReplicaState::Loading).collect(),
             self.topology.list_replicas(unit, |state| state == ReplicaState::Standby).collect(),
         ];
+        let owner_zone = self.topology.state.get_shard_owner(segment.shard).map(|owner| &owner.zone);
         let [serving, loading, standbys] = replicas.map(|mut members| {
             members.retain(|member| !self.peers.is_suspect(member.id));
-            members.sort_unstable_by_key(|member| mix_hashes(hash_segment(segment), member.id.0));
+            members.sort_unstable_by_key(|member| {
+                (Some(&member.zone) != owner_zone, mix_hashes(hash_segment(segment), member.id.0))
+            });
             members
         });
-        let level =
-            serving.iter().chain(&loading).chain(&standbys).position(|member| self.peers.is_local(member))?;
-        let parent = match level.checked_sub(serving.len()) {
-            None => serving[level.checked_sub(1)? / FAN_IN],
-            Some(rank) if (1..loading.len()).contains(&rank) => loading[(rank - 1) / FAN_IN],
-            Some(_) => serving.first()?,
+        select_position([&serving, &loading, &standbys], self.peers.membership.get_node_id())
+    }
+}
+
+/// Each list is in the order of the tree's levels.
+fn select_position([serving, loading, standbys]: [&[&Arc<Member>]; 3], node: NodeId) -> Option<TreePosition> {
+    let mut members = serving.iter().chain(loading).chain(standbys).enumerate();
+    let (level, local) = members.find(|(_, member)| member.id == node).filter(|(level, _)| *level > 0)?;
+    let predecessors = match level.checked_sub(serving.len()) {
+        None => &serving[..level],
+        Some(rank) if rank < loading.len() => &loading[..rank],
+        Some(_) => &[],
+    };
+    let is_in_zone = |member: &&&Arc<Member>| member.zone == local.zone;
+    let neighbors: Vec<_> = predecessors.iter().filter(is_in_zone).collect();
+    let parent = match neighbors.len().checked_sub(1) {
+        Some(rank) => neighbors[rank / FAN_IN],
+        None => serving[..level.min(serving.len())].iter().find(is_in_zone).or(serving.first())?,
+    };
+    Some(TreePosition { level: level as u32, parent: Arc::clone(parent) })
+}
+
+#[cfg(test)]
+mod tests {
+    use dunlin_cluster::{Address, Role, Zone};
+
+    use super::*;
+
+    #[test]
+    fn chunk_enters_each_zone_once() {
+        let create_member = |number: u64| {
+            let member = Member::new(NodeId(number), Role::Searcher, Address::new("searcher"));
+            Arc::new(Member { zone: Zone::new(&(number % 3).to_string()), ..member })
         };
-        Some(TreePosition { level: level as u32, parent: parent.clone() })
+        let members: Vec<_> = (0..30).map(create_member).collect();
+        let members: Vec<_> = members.iter().collect();
+        let lists = [&members[..20], &members[20..27], &members[27..]];
+        assert!(select_position(lists, NodeId(0)).is_none());
+        for member in &members[1..] {
+            let TreePosition { level, parent } = select_position(lists, member.id).unwrap();
+            assert!(parent.id.0 < level.into());
+            assert_eq!(parent.zone != member.zone, member.id.0 < 3);
+        }
     }
 }

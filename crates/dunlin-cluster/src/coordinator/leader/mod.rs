@@ -266,8 +266,12 @@ impl Leader {
         outcome.has_new_successors =
             self.shards.update_owners(&mut self.state, &self.observations, &self.config);
         outcome.needs_renewal |= self.shards.needs_shards();
-        self.has_unpublished_changes |=
-            self.replica_planner.update_table(&mut self.state.assignment, &self.state.members, now);
+        self.has_unpublished_changes |= self.replica_planner.update_table(
+            &mut self.state.assignment,
+            &self.state.members,
+            &self.state.shard_owners,
+            now,
+        );
         outcome.is_published = self.publish_changes(now);
         // A successor must not stop expecting a shard before it learns of the assignment.
         if self.state.shard_owners == self.history.get_state().shard_owners {

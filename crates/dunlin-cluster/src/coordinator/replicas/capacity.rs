@@ -3,12 +3,12 @@
 //! A searcher's pressure is its CPU load or its working set as a multiple of the limit, whichever is higher. The
 //! limits rise with the tier's mean, so an overload of the whole tier moves nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dunlin_core::{NodeId, Timestamp};
 
-use crate::{Member, Replica, Role};
+use crate::{Member, Replica, Role, ZoneId};
 
 /// A unit gets a replica for each such share of a searcher that it uses, or for half of the tier's mean utilization.
 const MIN_SHARE_PER_REPLICA: f32 = 0.2;
@@ -33,6 +33,8 @@ const MAX_MOVED_BYTES_PER_CORE: f32 = 150e6;
 const MAX_DRAIN_PENALTY: f32 = 1.0;
 /// Nanoseconds. The penalty ends at this distance in join time, or at that of the most distant searcher.
 const MIN_JOIN_SPAN: u64 = 30_000_000_000;
+/// A searcher outside the preferred zone counts as having this much more pressure.
+const ZONE_PENALTY: f32 = 0.6;
 
 /// What one replica needs of its searcher.
 #[derive(Clone, Copy, Default)]
@@ -44,6 +46,7 @@ pub(super) struct Demand {
 struct SearcherLoad {
     core_count: f32,
     join_number: u64,
+    zone: Option<ZoneId>,
     /// From 0 to `MAX_DRAIN_PENALTY`.
     penalty: f32,
     demand: Demand,
@@ -55,6 +58,8 @@ struct SearcherLoad {
 pub(super) struct Capacity {
     /// The searchers that may get replicas.
     searchers: BTreeMap<NodeId, SearcherLoad>,
+    /// Those of `searchers`.
+    pub zones: BTreeSet<ZoneId>,
     mean_core_count: f32,
     mean_utilization: f32,
     memory_limit_bytes: f32,
@@ -77,6 +82,7 @@ impl Capacity {
         let create_load = |member: &Member| SearcherLoad {
             core_count: f32::from(member.core_count.max(1)),
             join_number: member.join_number,
+            zone: member.zone.compute_id(),
             penalty: get_distance(member)
                 .map_or(0.0, |distance| MAX_DRAIN_PENALTY * (1.0 - distance as f32 / join_span as f32)),
             demand: Demand::default(),
@@ -90,6 +96,7 @@ impl Capacity {
             mean_utilization: busy_cores / core_count,
             memory_limit_bytes: MIN_MEMORY_LIMIT * cache_bytes.max(1) as f32,
             cache_bytes: cache_bytes as f32,
+            zones: searchers.values().filter_map(|searcher| searcher.zone).collect(),
             searchers,
         }
     }
@@ -134,6 +141,21 @@ impl Capacity {
         self.searchers.get(&node).map_or(u64::MAX, |searcher| searcher.join_number)
     }
 
+    /// `None` if `node` is unavailable or in the default zone.
+    pub fn get_zone(&self, node: NodeId) -> Option<ZoneId> {
+        self.searchers.get(&node)?.zone
+    }
+
+    /// Whether a replica with `demand` may move from `source` to `target` for a reason other than load. `plan_move` would
+    /// not move it back.
+    pub fn has_capacity(&self, source: NodeId, target: NodeId, demand: Demand) -> bool {
+        let [source, target] = [source, target]
+            .map(|node| self.searchers.get(&node).map(|searcher| self.compute_pressure(searcher, demand)));
+        source.zip(target).is_some_and(|(source, target)| {
+            target <= MAX_TARGET_PRESSURE_RATIO.max(source * (1.0 + MIN_MOVE_GAIN))
+        })
+    }
+
     /// `sign` is 1 to add a replica to `node`, and -1 to remove it.
     pub fn add_demand(&mut self, node: NodeId, demand: Demand, sign: f32) {
         if let Some(searcher) = self.searchers.get_mut(&node) {
@@ -160,11 +182,18 @@ impl Capacity {
 
     /// The searcher outside `replicas` that has the lowest pressures with `demand` added. Both count, so that a
     /// standby avoids a busy searcher.
-    pub fn choose_searcher(&self, replicas: &[Replica], demand: Demand) -> Option<NodeId> {
+    pub fn choose_searcher(
+        &self,
+        replicas: &[Replica],
+        demand: Demand,
+        preferred_zone: Option<ZoneId>,
+    ) -> Option<NodeId> {
         let mut best = None;
         for (node, searcher) in &self.searchers {
-            let score =
-                self.list_pressures(searcher, demand).into_iter().fold(0.0, f32::hypot) + searcher.penalty;
+            let zone_penalty = if searcher.zone == preferred_zone { 0.0 } else { ZONE_PENALTY };
+            let score = self.list_pressures(searcher, demand).into_iter().fold(0.0, f32::hypot)
+                + searcher.penalty
+                + zone_penalty;
             if best.is_none_or(|(best_score, _)| score < best_score)
                 && replicas.iter().all(|replica| replica.node != *node)
             {
@@ -189,13 +218,15 @@ impl Capacity {
         if pressure <= 1.0 || gain < MIN_MOVE_GAIN.min(0.5 / searcher.replica_count) {
             return None;
         }
-        let target = self.choose_searcher(replicas, demand)?;
         // A move into a full cache would only evict other units.
-        if self.searchers[&target].demand.bytes + demand.bytes > self.cache_bytes
-            || self.compute_pressure(&self.searchers[&target], demand) > MAX_TARGET_PRESSURE_RATIO * pressure
-        {
-            return None;
-        }
+        let is_suitable = |target: &NodeId| {
+            self.searchers[target].demand.bytes + demand.bytes <= self.cache_bytes
+                && self.compute_pressure(&self.searchers[target], demand)
+                    <= MAX_TARGET_PRESSURE_RATIO * pressure
+        };
+        let choose_target = |zone| self.choose_searcher(replicas, demand, zone).filter(is_suitable);
+        let target =
+            choose_target(searcher.zone).or_else(|| searcher.zone.and_then(|_| choose_target(None)))?;
         *self.searchers.get_mut(&source)?.moved_bytes.get_or_insert(0.0) += demand.bytes;
         Some(target)
     }

@@ -1,5 +1,9 @@
 use super::*;
-use crate::Address;
+use crate::{Address, Zone};
+
+fn create_key(unit: u64) -> UnitKey {
+    UnitKey::from_shard(unit << 16, dunlin_core::ShardId(unit as u16))
+}
 
 /// A tier whose searchers report equal shares of each unit's load.
 #[derive(Default)]
@@ -7,6 +11,8 @@ struct Tier {
     planner: ReplicaPlanner,
     table: Arc<AssignmentTable>,
     members: BTreeMap<NodeId, Arc<Member>>,
+    /// By unit number. A searcher stands for an indexer of its zone.
+    shard_owners: Vec<Option<NodeId>>,
     /// By unit number.
     busy_cores: Vec<f32>,
     working_set_bytes: u64,
@@ -31,12 +37,28 @@ impl Tier {
         }
     }
 
+    /// Starts with 12 searchers. Searcher `n` is in zone `n % 3`, and the owner of unit `n` in zone `(n + 1) % 3`.
+    fn start_in_zones(busy_cores: Vec<f32>, working_set_bytes: u64) -> Self {
+        let shard_owners = (1..=busy_cores.len() as u64).map(|number| Some(NodeId(number % 3))).collect();
+        let mut tier = Self { busy_cores, working_set_bytes, shard_owners, ..Self::default() };
+        tier.add_searchers(12);
+        (0..12).for_each(|number| tier.get_member(number).zone = Zone::new(&(number % 3).to_string()));
+        tier.run_seconds(90);
+        tier
+    }
+
+    /// The number of the unit's replicas in `state`, by zone.
+    fn count_by_zone(&self, unit: u64, state: ReplicaState) -> [usize; 3] {
+        let replicas = self.table.units[&create_key(unit)].iter().filter(|replica| replica.state == state);
+        [0, 1, 2].map(|zone| replicas.clone().filter(|replica| replica.node.0 % 3 == zone).count())
+    }
+
     fn get_member(&mut self, number: u64) -> &mut Member {
         Arc::make_mut(self.members.get_mut(&NodeId(number)).unwrap())
     }
 
     fn list_serving_nodes(&self, unit: u64) -> Vec<u64> {
-        let Some(replicas) = self.table.units.get(&UnitKey::new(unit, true)) else { return vec![unit % 4] };
+        let Some(replicas) = self.table.units.get(&create_key(unit)) else { return vec![unit % 4] };
         replicas.iter().filter(|replica| replica.state.is_serving()).map(|replica| replica.node.0).collect()
     }
 
@@ -52,7 +74,7 @@ impl Tier {
                         (busy_cores / nodes.len() as f32, self.working_set_bytes);
                     let load =
                         UnitLoad { requests_per_second: busy_cores * 100.0, busy_cores, working_set_bytes };
-                    report.loads.extend(nodes.contains(&node.0).then_some((UnitKey::new(unit, true), load)));
+                    report.loads.extend(nodes.contains(&node.0).then_some((create_key(unit), load)));
                 }
                 let loading = Replica { node, state: ReplicaState::Loading };
                 let units = self.table.units.iter().filter(|(_, replicas)| replicas.contains(&loading));
@@ -60,7 +82,7 @@ impl Tier {
                     units.map(|(unit, _)| *unit).filter(|_| !self.is_loading_stalled).collect();
                 self.planner.record_report(node, report, now);
             }
-            self.planner.update_table(&mut self.table, &self.members, now);
+            self.planner.update_table(&mut self.table, &self.members, &self.shard_owners, now);
         }
     }
 }
@@ -145,7 +167,7 @@ fn large_units_get_standbys_that_serve_at_once_and_are_not_replaced_in_scale_in(
     assert!(tier.table.units.values().all(|replicas| count_replicas(replicas, Standby) == 3));
     (tier.busy_cores[0], tier.is_loading_stalled) = (6.0, true);
     tier.run_seconds(1);
-    let replicas = &tier.table.units[&UnitKey::new(0, true)];
+    let replicas = &tier.table.units[&create_key(0)];
     assert_eq!([Serving, Loading].map(|state| count_replicas(replicas, state)), [4, 4]);
     (tier.busy_cores[0], tier.is_loading_stalled) = (0.08, false);
     tier.run_seconds(60);
@@ -189,4 +211,41 @@ fn searcher_gets_only_one_of_the_units_that_fill_most_of_a_cache() {
         assert!(tier.members.keys().all(|node| tier.table.count_replicas(*node) <= 1), "{:?}", tier.table);
     }
     assert_eq!(tier.list_serving_nodes(0).len(), 10);
+}
+
+#[test]
+fn replicas_follow_the_zone_of_the_owner_and_further_ones_spread() {
+    let mut tier = Tier::start_in_zones(vec![0.02; 12], 0);
+    assert!((0..12).all(|unit| tier.count_by_zone(unit, Serving)[(unit as usize + 1) % 3] == 1));
+    (tier.shard_owners[0], tier.busy_cores[1]) = (Some(NodeId(0)), 1.1);
+    tier.run_seconds(30);
+    assert_eq!([0, 1].map(|unit| tier.count_by_zone(unit, Serving)), [[1, 0, 0], [2, 2, 2]]);
+}
+
+#[test]
+fn large_unit_has_replicas_in_every_zone() {
+    let tier = Tier::start_in_zones(vec![0.21], 50_000_000);
+    assert_eq!([Serving, Standby].map(|state| tier.count_by_zone(0, state)), [[0, 2, 0], [1, 0, 1]]);
+}
+
+#[test]
+fn overloaded_zone_sheds_replicas_and_does_not_take_them_back() {
+    let mut tier = Tier::start_in_zones(vec![0.08; 36], 0);
+    tier.shard_owners.fill(Some(NodeId(0)));
+    tier.run_seconds(120);
+    let table = tier.table.clone();
+    assert!(tier.members.keys().all(|node| table.count_replicas(*node) <= 4), "{table:?}");
+    tier.run_seconds(60);
+    assert_eq!(tier.table, table);
+}
+
+#[test]
+fn shards_leave_a_failed_zone_at_once() {
+    let mut tier = Tier::start_in_zones(vec![0.02; 12], 0);
+    tier.members.retain(|node, _| node.0 % 3 != 0);
+    tier.shard_owners.iter_mut().for_each(|owner| *owner = (*owner).max(Some(NodeId(1))));
+    tier.run_seconds(1);
+    let expected: Vec<_> =
+        tier.shard_owners.iter().map(|owner| tier.members[&owner.unwrap()].zone.compute_id()).collect();
+    assert_eq!(tier.table.shard_zones[..], expected);
 }
