@@ -189,6 +189,16 @@ impl ByteCache {
         self.0.memory_capacity
     }
 
+    /// The capacity of the memory tier less the reserved memory.
+    pub fn get_unreserved_capacity(&self) -> u64 {
+        self.0.memory.capacity()
+    }
+
+    /// 0 without a disk tier.
+    pub fn get_disk_capacity(&self) -> u64 {
+        self.0.disk.as_ref().map_or(0, |disk| disk.capacity)
+    }
+
     pub fn get_statistics(&self) -> CacheStatistics {
         self.0.metrics.get_statistics()
     }

@@ -35,7 +35,7 @@ const MIN_READ_RATE: f64 = 20e6;
 pub(crate) struct DiskTier {
     environment: Environment,
     disk: Arc<dyn CacheDisk>,
-    capacity: u64,
+    pub capacity: u64,
     queue_capacity: u64,
     metrics: Metrics,
     state: Mutex<State>,

@@ -40,7 +40,10 @@ pub(crate) struct SearchedSegment {
 pub(crate) struct HomeSegment {
     pub task: SegmentTask,
     pub demand: Demand,
+    /// When its latest load began.
     pub load_time: Option<MonotonicTime>,
+    /// Whether a load has ended, or the caches have no room for one.
+    pub is_settled: bool,
 }
 
 #[derive(Default)]

@@ -241,7 +241,6 @@ impl SearcherNode {
         if references.is_empty() {
             return Ok(Vec::new());
         }
-        self.record_demand(placement);
         references.sort_unstable();
         references.dedup();
         let mut rows_by_segment: HashMap<SegmentId, Vec<u32>> = references

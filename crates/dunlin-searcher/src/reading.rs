@@ -235,6 +235,11 @@ impl SegmentReads {
         self.loader.cache.remove_segment(segment);
     }
 
+    /// The memory for chunks that the searched columns of this node's shard units leave.
+    pub(crate) fn count_spare_bytes(&self) -> u64 {
+        self.loader.cache.get_unreserved_capacity().saturating_sub(self.working_set.get_shard_unit_bytes())
+    }
+
     pub(crate) fn count_reader_bytes(&self) -> u64 {
         self.readers.weight()
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_cluster::{ReplicaReport, ReplicaState, UnitKey};
+use dunlin_cluster::{Member, ReplicaReport, ReplicaState, UnitKey};
 use dunlin_core::MonotonicTime;
 use dunlin_protocol::SegmentLocation;
 use parking_lot::Mutex;
@@ -26,6 +26,7 @@ const TRANSFERRED_BYTES_PER_CPU_SECOND: f64 = 70e6;
 const CACHE_SHARE_DIVISOR: u64 = 2;
 /// Searches on both nodes wait behind at most one such batch.
 const SURGE_BATCH_BYTES: u64 = 2 << 20;
+const HOME_MEMORY_DIVISOR: u64 = 2;
 const STANDBY_LOAD_INTERVAL: Duration = Duration::from_secs(4);
 /// A smaller recent segment is soon merged away, so a standby does not load it.
 const MIN_STANDBY_SEGMENT_BYTES: u64 = 1 << 20;
@@ -81,9 +82,11 @@ impl LocalReplicas {
             // New replicas cause transfers, which must not count as a load that calls for more.
             let transfer_time = Duration::from_secs_f64(byte_count as f64 / TRANSFERRED_BYTES_PER_CPU_SECOND);
             let mut loads = load_meter.take_loads(duration, cpu_time);
-            for (unit, byte_count) in
-                reads.working_set.measure_units(now).into_iter().chain(self.node.demands.measure_units())
-            {
+            // With a disk tier, only the more searched part of a home's bytes needs memory.
+            let divisor = if reads.loader.cache.get_disk_capacity() > 0 { HOME_MEMORY_DIVISOR } else { 1 };
+            let home_units = self.node.demands.measure_units().into_iter();
+            let home_units = home_units.map(|(unit, byte_count)| (unit, byte_count / divisor));
+            for (unit, byte_count) in reads.working_set.measure_units(now).into_iter().chain(home_units) {
                 let load = loads.entry(unit).or_default();
                 load.working_set_bytes = load.working_set_bytes.max(byte_count);
             }
@@ -121,13 +124,16 @@ impl LocalReplicas {
         }
     }
 
+    fn select_sibling(&self, unit: UnitKey) -> Option<Arc<Member>> {
+        (self.node.peers.topology.get_topology().list_replicas(unit, ReplicaState::is_serving))
+            .min_by_key(|member| (member.is_ejected(), mix_hashes(member.id.0, self.node.local_member.id.0)))
+            .cloned()
+    }
+
     /// The chunks of a serving replica's working set that this node lacks.
     async fn list_missing_reads(&self, unit: UnitKey) -> Vec<ChunkRead> {
         let (peers, cache) = (&self.node.peers, &self.node.reads.loader.cache);
-        let sibling = (peers.topology.get_topology().list_replicas(unit, ReplicaState::is_serving))
-            .min_by_key(|member| (member.is_ejected(), mix_hashes(member.id.0, self.node.local_member.id.0)))
-            .cloned();
-        let Some(sibling) = sibling else { return Vec::new() };
+        let Some(sibling) = self.select_sibling(unit) else { return Vec::new() };
         let request =
             WorkingSetRequest { unit, max_bytes: cache.get_memory_capacity() / CACHE_SHARE_DIVISOR };
         let segments = peers.call_peer(&sibling, &request).await.unwrap_or_default().into_iter();
@@ -157,7 +163,12 @@ impl LocalReplicas {
         let (loader, reads) = (&self.node.reads.loader, self.list_missing_reads(unit).await);
         let topology = self.node.peers.topology.get_topology();
         if topology.list_replicas(unit, |state| state == ReplicaState::Draining).count() > 0 {
-            loader.load_paced(&reads, FillCause::MovedReplica).await;
+            let take_over_home = async {
+                if let Some(sibling) = self.select_sibling(unit) {
+                    self.node.take_over_home_segments(unit, &sibling).await;
+                }
+            };
+            futures::join!(loader.load_paced(&reads, FillCause::MovedReplica), take_over_home);
         } else {
             for batch in split_reads(&reads, SURGE_BATCH_BYTES) {
                 loader.load_chunks(batch, FillCause::NewReplica).await;

@@ -26,7 +26,7 @@ use crate::reading::SegmentReads;
 use crate::replicas::LocalReplicas;
 use crate::running::SearchTasks;
 use crate::tasks::TasksRequest;
-use crate::warming::WarmRequest;
+use crate::warming::{HomeSegmentsRequest, WarmRequest};
 use crate::{SearchClient, SearcherConfig, SearcherStatus};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -86,6 +86,9 @@ impl SearcherNode {
         self.register_handler(server, |node, request: WarmRequest| async move {
             node.serve_warm_request(request);
             Ok(())
+        });
+        self.register_handler(server, |node, request: HomeSegmentsRequest| async move {
+            Ok(node.list_home_segments(request.unit))
         });
         self.register_handler(server, |node, request: ShardSearchRequest| async move {
             node.serve_shard_search(&request).await

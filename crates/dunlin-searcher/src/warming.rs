@@ -1,16 +1,17 @@
-//! Keeps one whole copy of the last hour's searched segments in the tier's memory. See `journal/cache-warming.md`.
+//! Keeps one whole copy of the last hour's searched segments in the tier's caches. See `journal/cache-warming.md`.
 //!
 //! A segment's home is the unit that serves its fetches. Roots tell homes which segments their searches for hits cover,
 //! and each home loads those with the most demand per byte. Fetches then find every row group, and other searchers
-//! get columns from the home instead of the owner or the store.
+//! get columns from the home instead of the owner or the store. Aged segments go first: a full owner has evicted those.
 //!
 //! Invariants: no search waits for a warming read of the store. Demand counts searches, never their delay. A home loads
-//! at most `warm_cache_percent` of its cache, and each side tracks at most `MAX_SEGMENT_COUNT` segments.
+//! at most `warm_cache_percent` of each cache tier, and each side tracks at most `MAX_SEGMENT_COUNT` segments.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dunlin_cluster::{Member, ReplicaState, UnitKey};
 use dunlin_core::{HashMap, MonotonicTime, Timestamp};
 use dunlin_protocol::{SegmentLocation, declare_rpc};
 use futures::future::join_all;
@@ -34,8 +35,12 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 const REPORT_INTERVAL: Duration = Duration::from_secs(20);
 /// A home forgets a segment that no root has reported for this long.
 const HOME_RETENTION: Duration = Duration::from_secs(180);
-/// One search is no evidence of another.
+/// One search is no evidence of another. It suffices for an aged segment, since the next would wait for the store.
 const MIN_SEARCH_COUNT: u32 = 2;
+/// An owner's cache holds about an hour, so it may lack a large segment that ended longer ago than this.
+const MIN_AGED_SEGMENT_AGE: Timestamp = RECENT_SPAN / 2;
+/// A miss of an aged segment waits for the store, which takes this many times as long as the owner.
+const AGED_DEMAND_FACTOR: f32 = 16.0;
 /// A loaded segment keeps its share of the cache unless another has this many times its demand.
 const LOADED_DEMAND_FACTOR: f32 = 4.0;
 /// A smaller segment is read from its owner, and not before `MIN_SMALL_SEGMENT_AGE`, since most are soon merged away.
@@ -58,9 +63,31 @@ pub(crate) struct WarmRequest {
 
 declare_rpc!(341, WarmRequest => Reply<()>);
 
+/// From a new replica of `unit`: asks for the segments whose home it is.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HomeSegmentsRequest {
+    pub unit: UnitKey,
+}
+
+declare_rpc!(347, HomeSegmentsRequest => Reply<WarmRequest>);
+
+struct DueSegment {
+    task: SegmentTask,
+    /// An aged segment is written to disk too, since other bytes may evict it from memory.
+    is_on_disk: bool,
+    /// It does not fit in the share of the memory tier.
+    is_disk_only: bool,
+}
+
+fn is_aged(task: &SegmentTask, wall_time: Timestamp) -> bool {
+    let summary = &task.entry.summary;
+    summary.byte_count >= MIN_LARGE_SEGMENT_BYTES
+        && wall_time.saturating_sub(summary.time_range.end) >= MIN_AGED_SEGMENT_AGE
+}
+
 impl SearcherNode {
-    /// Counts a search for hits that covers the tasks of `placement`.
-    pub(crate) fn record_demand(&self, placement: &Placement<'_>) {
+    /// Counts a search of the tasks of `placement`. One without hits reads few columns, so it counts only for aged segments.
+    pub(crate) fn record_demand(&self, placement: &Placement<'_>, has_hits: bool) {
         if self.config.warm_cache_percent == 0 {
             return;
         }
@@ -70,9 +97,13 @@ impl SearcherNode {
             let age = wall_time.saturating_sub(summary.time_range.end);
             task.entry.location != SegmentLocation::Fresh
                 && age <= RECENT_SPAN
+                && (has_hits || is_aged(task, wall_time))
                 && (summary.byte_count >= MIN_LARGE_SEGMENT_BYTES || age >= MIN_SMALL_SEGMENT_AGE)
         });
         let byte_count: u64 = tasks.clone().map(|task| task.entry.summary.byte_count).sum();
+        if byte_count == 0 {
+            return;
+        }
         let mut searched = self.demands.searched.lock();
         for task in tasks {
             if searched.len() >= MAX_SEGMENT_COUNT && !searched.contains_key(&task.entry.summary.id) {
@@ -85,9 +116,10 @@ impl SearcherNode {
                 last_report: None,
             });
             segment.task = placement.place_fetch(task);
-            let value = segment.demand.get_value(now) + 1.0 / byte_count.max(1) as f32;
+            let value = segment.demand.get_value(now) + 1.0 / byte_count as f32;
             segment.demand = Demand { value, update_time: now };
-            segment.search_count = segment.search_count.saturating_add(1);
+            let search_count = if is_aged(task, wall_time) { MIN_SEARCH_COUNT } else { 1 };
+            segment.search_count = segment.search_count.saturating_add(search_count);
         }
         self.demands.search_recorded.notify_one();
     }
@@ -96,13 +128,37 @@ impl SearcherNode {
         let (now, mut home) = (self.environment.get_monotonic_time(), self.demands.home.lock());
         for (task, value) in request.segments {
             let previous = home.remove(&task.entry.summary.id);
-            let (demand, load_time) = previous.map(|old| (old.demand, old.load_time)).unwrap_or_default();
+            let (demand, load_time, is_settled) =
+                previous.map(|old| (old.demand, old.load_time, old.is_settled)).unwrap_or_default();
             let demand = Demand { value: demand.get_value(now).max(value), update_time: now };
             if home.len() < MAX_SEGMENT_COUNT {
-                home.insert(task.entry.summary.id, HomeSegment { task, demand, load_time });
+                home.insert(task.entry.summary.id, HomeSegment { task, demand, load_time, is_settled });
             }
         }
         self.demands.report_received.notify_one();
+    }
+
+    pub(crate) fn list_home_segments(&self, unit: UnitKey) -> WarmRequest {
+        let (now, home) = (self.environment.get_monotonic_time(), self.demands.home.lock());
+        let segments = home.values().filter(|segment| segment.task.placement.unit == unit);
+        WarmRequest {
+            segments: segments.map(|segment| (segment.task.clone(), segment.demand.get_value(now))).collect(),
+        }
+    }
+
+    /// On a new replica of `unit`: starts to load the segments that `sibling` is the home of, and waits for the aged ones.
+    pub(crate) async fn take_over_home_segments(&self, unit: UnitKey, sibling: &Arc<Member>) {
+        let Ok(request) = self.peers.call_peer(sibling, &HomeSegmentsRequest { unit }).await else { return };
+        let wall_time = self.environment.get_wall_time();
+        let aged_tasks =
+            request.segments.iter().map(|(task, _)| task).filter(|task| is_aged(task, wall_time));
+        let mut pending: Vec<_> = aged_tasks.map(|task| task.entry.summary.id).collect();
+        self.serve_warm_request(request);
+        while !pending.is_empty() {
+            self.environment.sleep(MIN_BATCH_DURATION).await;
+            let home = self.demands.home.lock();
+            pending.retain(|id| home.get(id).is_some_and(|segment| !segment.is_settled));
+        }
     }
 
     /// Runs until it is dropped.
@@ -147,7 +203,7 @@ impl SearcherNode {
 
     /// The segments that fit in this node's share and are not loaded, with the highest demand last. A segment that is
     /// still reported is checked for evicted chunks after `DEMAND_WINDOW`.
-    fn list_due_segments(&self) -> Vec<SegmentTask> {
+    fn list_due_segments(&self) -> Vec<DueSegment> {
         let (now, topology) = (self.environment.get_monotonic_time(), self.peers.topology.get_topology());
         let (mut home, mut served_units) = (self.demands.home.lock(), HashMap::default());
         home.retain(|_, segment| {
@@ -156,31 +212,50 @@ impl SearcherNode {
             // The root may have learned of a change before this node.
             idle_duration < 4 * ROUND_INTERVAL
                 || idle_duration < HOME_RETENTION
-                    && *served_units
-                        .entry(unit)
-                        .or_insert_with(|| topology.is_serving(unit, self.local_member.id))
+                    && *served_units.entry(unit).or_insert_with(|| {
+                        let mut loading =
+                            topology.list_replicas(unit, |state| state == ReplicaState::Loading);
+                        topology.is_serving(unit, self.local_member.id)
+                            || loading.any(|member| self.peers.is_local(member))
+                    })
         });
+        let wall_time = self.environment.get_wall_time();
         let compute_priority = |segment: &HomeSegment| {
-            segment.demand.get_value(now) * segment.load_time.map_or(1.0, |_| LOADED_DEMAND_FACTOR)
+            segment.demand.get_value(now)
+                * segment.load_time.map_or(1.0, |_| LOADED_DEMAND_FACTOR)
+                * if is_aged(&segment.task, wall_time) { AGED_DEMAND_FACTOR } else { 1.0 }
         };
         let mut segments: Vec<_> =
-            home.values().map(|segment| (compute_priority(segment), segment)).collect();
+            home.values_mut().map(|segment| (compute_priority(segment), segment)).collect();
         segments.sort_by(|first, second| second.0.total_cmp(&first.0));
-        let mut free_bytes =
-            self.reads.loader.cache.get_memory_capacity() / 100 * self.config.warm_cache_percent;
-        segments.retain(|(_, segment)| {
-            let remainder = free_bytes.checked_sub(segment.task.entry.summary.byte_count);
-            free_bytes = remainder.unwrap_or(free_bytes);
-            remainder.is_some()
-                && segment.load_time.is_none_or(|time| segment.demand.update_time - time >= DEMAND_WINDOW)
-        });
-        segments.into_iter().rev().map(|(_, segment)| segment.task.clone()).collect()
+        let cache = &self.reads.loader.cache;
+        let [mut memory_bytes, mut disk_bytes] = [cache.get_memory_capacity(), cache.get_disk_capacity()]
+            .map(|capacity| capacity / 100 * self.config.warm_cache_percent);
+        memory_bytes = memory_bytes.min(self.reads.count_spare_bytes());
+        let mut due_segments = Vec::new();
+        for (_, segment) in segments {
+            let take_bytes = |free_bytes: &mut u64| {
+                let remainder = free_bytes.checked_sub(segment.task.entry.summary.byte_count);
+                remainder.map(|remainder| *free_bytes = remainder).is_some()
+            };
+            let is_disk_only = !take_bytes(&mut memory_bytes);
+            let is_on_disk =
+                (is_disk_only || is_aged(&segment.task, wall_time)) && take_bytes(&mut disk_bytes);
+            if is_disk_only && !is_on_disk {
+                segment.is_settled = true;
+            } else if segment.load_time.is_none_or(|time| segment.demand.update_time - time >= DEMAND_WINDOW)
+            {
+                due_segments.push(DueSegment { task: segment.task.clone(), is_on_disk, is_disk_only });
+            }
+        }
+        due_segments.reverse();
+        due_segments
     }
 
     async fn load_home_segments(&self) {
         let core_count = self.environment.get_core_count();
         let pending_kib = Semaphore::new(PENDING_KIB_PER_CORE * core_count);
-        let (mut loads, mut due_tasks, mut plan_time) =
+        let (mut loads, mut due_segments, mut plan_time) =
             (FuturesUnordered::new(), Vec::new(), MonotonicTime::default());
         loop {
             let wait_for_report = async move {
@@ -192,23 +267,28 @@ impl SearcherNode {
             tokio::select! {
                 biased;
                 () = wait_for_report => {
-                    (due_tasks, plan_time) = (self.list_due_segments(), self.environment.get_monotonic_time());
+                    (due_segments, plan_time) = (self.list_due_segments(), self.environment.get_monotonic_time());
                 }
                 Some(_) = loads.next() => {}
             }
             while loads.len() < PENDING_SEGMENTS_PER_CORE * core_count
-                && let Some(task) = due_tasks.pop()
+                && let Some(due) = due_segments.pop()
             {
-                if let Some(segment) = self.demands.home.lock().get_mut(&task.entry.summary.id) {
+                let (id, pending_kib) = (due.task.entry.summary.id, &pending_kib);
+                if let Some(segment) = self.demands.home.lock().get_mut(&id) {
                     segment.load_time = Some(self.environment.get_monotonic_time());
                 }
-                loads.push(self.warm_segment(task, &pending_kib));
+                loads.push(async move {
+                    self.warm_segment(due, pending_kib).await;
+                    self.demands.home.lock().entry(id).and_modify(|segment| segment.is_settled = true);
+                });
             }
         }
     }
 
     /// A chunk that fails is loaded by the next search that needs it.
-    async fn warm_segment(&self, task: SegmentTask, pending_kib: &Semaphore) -> Option<()> {
+    async fn warm_segment(&self, due: DueSegment, pending_kib: &Semaphore) -> Option<()> {
+        let DueSegment { task, is_on_disk, is_disk_only } = due;
         let (loader, summary) = (&self.reads.loader, &task.entry.summary);
         let source = SegmentJob::new(0, &task, self.environment.get_wall_time()).source;
         let source = SegmentSource { is_in_large_scan: true, ..source };
@@ -217,7 +297,10 @@ impl SearcherNode {
             _ => StoreAccess::Preferred,
         };
         let wait_for_capacity = async || {
-            while self.scheduler.get_queue_delay() > MAX_QUEUE_DELAY || loader.is_store_saturated(&source) {
+            while self.scheduler.get_queue_delay() > MAX_QUEUE_DELAY
+                || loader.is_store_saturated(&source)
+                || is_disk_only && loader.cache.is_disk_backlogged()
+            {
                 self.environment.sleep(self.environment.apply_jitter(MIN_BATCH_DURATION)).await;
             }
         };
@@ -225,7 +308,10 @@ impl SearcherNode {
         let footer = loader.load_chunks(&[ChunkRead::new(source, summary.footer)], FillCause::Warming).await;
         let reader = dunlin_segment::SegmentReader::open(summary, footer.into_iter().next()?.ok()?).ok()?;
         let reads: Vec<_> = (reader.list_chunks().into_iter())
-            .filter(|chunk| loader.cache.get_from_memory(summary.id, *chunk).is_none())
+            .filter(|chunk| {
+                !loader.cache.is_on_disk(summary.id, *chunk)
+                    && (is_on_disk || loader.cache.get_from_memory(summary.id, *chunk).is_none())
+            })
             .map(|chunk| ChunkRead { store_access, ..ChunkRead::new(source, chunk) })
             .collect();
         let load_batch = async |batch: &[ChunkRead]| {
@@ -233,7 +319,21 @@ impl SearcherNode {
             let _permits = pending_kib.acquire_many(kib.min(PENDING_KIB_PER_CORE) as u32).await;
             wait_for_capacity().await;
             let duration = MIN_BATCH_DURATION.mul_f64((kib << 10) as f64 / BATCH_BYTES as f64);
-            futures::join!(loader.load_chunks(batch, FillCause::Warming), self.environment.sleep(duration));
+            let load = async {
+                for (read, result) in batch.iter().zip(loader.load_chunks(batch, FillCause::Warming).await) {
+                    match result {
+                        Ok(bytes) if is_disk_only || is_on_disk && !loader.cache.is_disk_backlogged() => {
+                            loader.cache.insert_on_disk(summary.id, read.chunk.offset, bytes);
+                        }
+                        _ => {}
+                    }
+                    // Counts as a hit, which protects the chunk from early eviction.
+                    if !is_disk_only {
+                        loader.cache.get_from_memory(summary.id, read.chunk);
+                    }
+                }
+            };
+            futures::join!(load, self.environment.sleep(duration));
         };
         let mut batches = Vec::new();
         for batch in split_reads(&reads, BATCH_BYTES) {

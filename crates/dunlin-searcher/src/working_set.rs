@@ -37,6 +37,8 @@ struct State {
     segments: HashMap<SegmentId, SegmentUse>,
     chunk_count: usize,
     expiry_time: MonotonicTime,
+    /// As of the last `measure_units`.
+    shard_unit_bytes: u64,
 }
 
 #[derive(Default)]
@@ -104,11 +106,17 @@ impl WorkingSet {
             });
             state.chunk_count = state.segments.values().map(|segment| segment.chunks.len()).sum();
         }
-        let mut units = HashMap::default();
+        let mut units = HashMap::<UnitKey, u64>::default();
         for segment in state.segments.values() {
             *units.entry(segment.source.placement.unit).or_default() += segment.byte_count;
         }
+        state.shard_unit_bytes = units.iter().filter(|(unit, _)| unit.is_shard_unit()).map(|(_, bytes)| bytes).sum();
         units
+    }
+
+    /// The bytes of shard units. Homes hold another copy of most of them.
+    pub(crate) fn get_shard_unit_bytes(&self) -> u64 {
+        self.0.lock().shard_unit_bytes
     }
 
     /// The most often read chunks of `unit`, up to `max_bytes`, by segment and in offset order.

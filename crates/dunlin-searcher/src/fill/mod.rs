@@ -85,8 +85,8 @@ impl ChunkRead {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FillRequest {
     pub reads: Vec<ChunkRead>,
-    /// The receiver loads nothing, so it need not be above the sender in the fill tree.
-    pub is_memory_only: bool,
+    /// The receiver asks no other source, so it need not be above the sender in the fill tree.
+    pub is_cache_only: bool,
 }
 
 // One result for each chunk, in order.
@@ -247,12 +247,15 @@ impl ChunkLoader {
     }
 
     pub(crate) async fn serve_fill_request(self: &Arc<Self>, request: &FillRequest) -> Vec<Result<Bytes>> {
-        let get_from_memory = |read: &ChunkRead| {
-            let bytes = self.cache.get_from_memory(read.source.segment, read.chunk);
-            bytes.ok_or_else(|| format_error!(Unavailable, "the chunk is not in memory"))
+        let read_cached_chunk = async |read: &ChunkRead| {
+            let bytes = match self.cache.get_from_memory(read.source.segment, read.chunk) {
+                None => self.cache.get_from_disk(read.source.segment, read.chunk).await,
+                bytes => bytes,
+            };
+            bytes.ok_or_else(|| format_error!(Unavailable, "the chunk is not cached"))
         };
-        let results = match request.is_memory_only {
-            true => request.reads.iter().map(get_from_memory).collect(),
+        let results = match request.is_cache_only {
+            true => join_all(Vec::from_iter(request.reads.iter().map(|read| read_cached_chunk(read)))).await,
             false => self.load_chunks(&request.reads, FillCause::Child).await,
         };
         self.metrics.transferred_bytes.inc_by(results.iter().flatten().map(|bytes| bytes.len() as u64).sum());
@@ -355,7 +358,7 @@ impl ChunkLoader {
         let bytes = self.cache.insert_in_memory(load.source.segment, load.chunk.offset, bytes);
         // A full cache evicts a chunk without a hit once 3% of its capacity has been inserted after it. That protects
         // it from scans of old data, but a recent chunk's next search may be a minute away.
-        if load.source.is_recent {
+        if load.source.is_recent && load.store_access != StoreAccess::Preferred {
             self.cache.get_from_memory(load.source.segment, load.chunk);
         }
         // A fresh segment is merged away within seconds, and its owner has it until then.

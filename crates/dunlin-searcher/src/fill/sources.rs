@@ -24,9 +24,11 @@ const MAX_BATCH_BYTES: u64 = 1 << 20;
 pub(super) const WINDOW_BYTES: usize = 4 << 20;
 /// A batch leaves the window after this time, since its source may be waiting for the store.
 const MAX_WINDOW_DURATION: Duration = Duration::from_millis(50);
-/// A home answers from memory. The timeout grows with the batch, since a small one costs little to ask for again.
+/// A home answers from its caches. The timeout grows with the batch, since a small one costs little to ask for again.
 const MIN_HOME_TIMEOUT: Duration = Duration::from_millis(15);
 const HOME_TIMEOUT_PER_KIB: Duration = Duration::from_micros(60);
+/// A busier parent is spared the loads that no search waits for.
+const MAX_WARMING_PARENT_LOAD_PERCENT: u8 = 50;
 /// The next source is asked too if an owner has not answered after this time.
 const OWNER_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -36,7 +38,7 @@ const PEER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Source {
-    /// The memory of a searcher that serves the segment's fetches.
+    /// The caches of a searcher that serves the segment's fetches.
     Home,
     /// This node's parent in the fill tree, which walks its own sources.
     Parent,
@@ -82,7 +84,9 @@ impl ChunkLoader {
                         .map(|position| position.parent)
                         // Reads of the store are not billed as traffic between zones.
                         .filter(|parent| {
-                            load.store_access != StoreAccess::Preferred || self.peers.is_in_local_zone(parent)
+                            load.store_access != StoreAccess::Preferred
+                                || self.peers.is_in_local_zone(parent)
+                                    && parent.load_percent <= MAX_WARMING_PARENT_LOAD_PERCENT
                         }),
                     _ => state.get_shard_owner(load.source.segment.shard).cloned(),
                 };
@@ -125,7 +129,16 @@ impl ChunkLoader {
                     let failed = environment.run_with_timeout(timeout, call).await;
                     failed.unwrap_or_else(|| fail_loads(batch, "the home searcher does not answer"))
                 }
-                Source::Parent => self.load_from_searcher(member, batch, false).await,
+                Source::Parent => {
+                    // A parent that is being replaced has no use for the segment.
+                    let is_replaced = self.create_tree().is_draining(&batch[0].source, member);
+                    self.load_from_searcher(
+                        member,
+                        batch,
+                        is_replaced && batch[0].store_access == StoreAccess::Preferred,
+                    )
+                    .await
+                }
                 _ => self.load_from_owner(member, batch).await,
             }
         });
@@ -192,7 +205,7 @@ impl ChunkLoader {
     async fn load_from_peer(&self, peer: &Arc<Member>, batch: &[ChunkRead]) -> Vec<ChunkRead> {
         let forward =
             |load: &ChunkRead| ChunkRead { level: TOP_LEVEL, store_access: StoreAccess::Forwarded, ..*load };
-        let request = FillRequest { reads: batch.iter().map(forward).collect(), is_memory_only: false };
+        let request = FillRequest { reads: batch.iter().map(forward).collect(), is_cache_only: false };
         let mut remaining = batch.to_vec();
         if let Some(response) = self.peers.call_unless_unresponsive(peer, &request).await {
             self.metrics.peer_bytes.inc_by(response.received_bytes);
@@ -210,9 +223,9 @@ impl ChunkLoader {
         &self,
         member: &Arc<Member>,
         batch: &[ChunkRead],
-        is_memory_only: bool,
+        is_cache_only: bool,
     ) -> FailedLoads {
-        let request = FillRequest { reads: batch.to_vec(), is_memory_only };
+        let request = FillRequest { reads: batch.to_vec(), is_cache_only };
         let results = self.peers.call_unless_unresponsive(member, &request).await;
         let Some(results) = results.filter(|results| results.value.len() == batch.len()) else {
             return fail_loads(batch, "the searcher that caches it does not answer");

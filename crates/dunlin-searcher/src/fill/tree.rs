@@ -51,6 +51,12 @@ impl<'a> FillTree<'a> {
         self.peers.find_home(&self.topology, source.placement)
     }
 
+    pub(crate) fn is_draining(&self, source: &SegmentSource, member: &Member) -> bool {
+        let mut replicas =
+            self.topology.list_replicas(source.placement.unit, |state| state == ReplicaState::Draining);
+        replicas.any(|replica| replica.id == member.id)
+    }
+
     fn compute_position(&self, (unit, segment): (UnitKey, SegmentId)) -> Option<TreePosition> {
         let replicas = [
             self.topology.list_serving_replicas(unit),

@@ -69,12 +69,13 @@ impl Execution<'_> {
         });
         local_jobs.sort_by_key(|job| job.task_index);
         let offload_blocked_jobs = |blocked: &mut Vec<SegmentJob>, jobs_by_home: &mut JobsByHome| {
-            let mut reads = Vec::new();
+            // In a full cache a load would evict columns that other searches read.
+            let (mut reads, has_room) = (Vec::new(), node.reads.count_spare_bytes() > 0);
             for job in std::mem::take(blocked) {
                 match self.lacks_many_bytes(&job).then(|| find_home(&job)).flatten() {
                     Some(home) => {
                         let is_small = job.count_missing_bytes() < node.config.min_offloaded_bytes;
-                        if is_small || node.record_miss(job.source.segment, MISS_COUNT_PER_LOAD) {
+                        if is_small || has_room && node.record_miss(job.source.segment, MISS_COUNT_PER_LOAD) {
                             reads.extend(job.list_missing_reads());
                         }
                         add_job(jobs_by_home, home, job);
