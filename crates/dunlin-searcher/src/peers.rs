@@ -364,6 +364,14 @@ impl Peers {
         has_room
     }
 
+    /// For a request that was sent at `send_time` and may have lost to its hedge, which ends its own checks of `member`.
+    pub(crate) fn probe_if_silent(self: &Arc<Self>, member: &Arc<Member>, send_time: MonotonicTime) {
+        let is_late = self.environment.get_monotonic_time() - send_time >= self.probe_delay;
+        if is_late && self.is_silent_since(member.id, send_time) && self.reserve_probe(member.id) {
+            drop(self.start_probe(member));
+        }
+    }
+
     fn is_silent_since(&self, node: NodeId, time: MonotonicTime) -> bool {
         self.update_peer(node, |peer| peer.last_response_time <= time)
     }

@@ -110,7 +110,8 @@ impl WorkingSet {
         for segment in state.segments.values() {
             *units.entry(segment.source.placement.unit).or_default() += segment.byte_count;
         }
-        state.shard_unit_bytes = units.iter().filter(|(unit, _)| unit.is_shard_unit()).map(|(_, bytes)| bytes).sum();
+        state.shard_unit_bytes =
+            units.iter().filter(|(unit, _)| unit.is_shard_unit()).map(|(_, bytes)| bytes).sum();
         units
     }
 

@@ -205,9 +205,11 @@ impl Execution<'_> {
         request.tasks.iter_mut().for_each(SegmentTask::move_to_home);
         let node = self.node;
         node.metrics.offloaded_segments.inc_by(task_indexes.len() as u64);
+        let (candidates, send_time) =
+            ([home, node.local_member.clone()], node.environment.get_monotonic_time());
         let attempt = |member| node.call_or_serve(member, &request, node.run_leaf_request(&request));
-        let response =
-            node.peers.run_hedged(&[home, node.local_member.clone()], Hedging::IfLate, attempt).await;
+        let response = node.peers.run_hedged(&candidates, Hedging::IfLate, attempt).await;
+        node.peers.probe_if_silent(&candidates[0], send_time);
         self.merge_leaf_response(&task_indexes, response.map_err(AttemptError::into_error)).map(drop)
     }
 }

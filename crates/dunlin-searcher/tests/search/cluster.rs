@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_cache::{ByteCache, CacheConfig};
+use dunlin_cache::{ByteCache, CacheConfig, MemoryDisk};
 use dunlin_catalog::CatalogClient;
 use dunlin_cluster::*;
 use dunlin_core::*;
@@ -47,6 +47,7 @@ pub struct TestCluster {
     /// Initially, each index is a range of its own and no unit has replicas.
     pub assignment: AssignmentTable,
     pub cache_bytes: u64,
+    pub disk_cache_bytes: u64,
     pub store_latency: LatencyProfile,
     /// The first owns every shard. The second is an indexer that runs `client`. The rest are `searchers`.
     pub nodes: Vec<TestNode>,
@@ -162,6 +163,7 @@ impl TestCluster {
             owner,
             config,
             cache_bytes: 64 << 20,
+            disk_cache_bytes: 0,
             store_latency: LatencyProfile::CLOUD,
             nodes,
             searchers: Vec::new(),
@@ -183,8 +185,8 @@ impl TestCluster {
             let backend = self.backend.with_latency(environment.clone(), self.store_latency);
             let cache = ByteCache::new(
                 environment.clone(),
-                CacheConfig { memory_bytes: self.cache_bytes, disk_bytes: 0 },
-                None,
+                CacheConfig { memory_bytes: self.cache_bytes, disk_bytes: self.disk_cache_bytes },
+                Some(Arc::new(MemoryDisk::new())),
             );
             let catalog = CatalogClient::new(&environment, node.membership.clone());
             let store = Store::new(environment.clone(), Arc::new(backend));

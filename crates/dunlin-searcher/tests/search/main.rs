@@ -12,3 +12,4 @@ mod placement;
 mod points_in_time;
 mod structure;
 mod surge;
+mod warming;
