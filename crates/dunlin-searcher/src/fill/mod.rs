@@ -255,7 +255,7 @@ impl ChunkLoader {
             bytes.ok_or_else(|| format_error!(Unavailable, "the chunk is not cached"))
         };
         let results = match request.is_cache_only {
-            true => join_all(Vec::from_iter(request.reads.iter().map(|read| read_cached_chunk(read)))).await,
+            true => join_all(Vec::from_iter(request.reads.iter().map(read_cached_chunk))).await,
             false => self.load_chunks(&request.reads, FillCause::Child).await,
         };
         self.metrics.transferred_bytes.inc_by(results.iter().flatten().map(|bytes| bytes.len() as u64).sum());

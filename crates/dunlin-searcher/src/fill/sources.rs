@@ -24,9 +24,10 @@ const MAX_BATCH_BYTES: u64 = 1 << 20;
 pub(super) const WINDOW_BYTES: usize = 4 << 20;
 /// A batch leaves the window after this time, since its source may be waiting for the store.
 const MAX_WINDOW_DURATION: Duration = Duration::from_millis(50);
-/// A home answers from its caches. The timeout grows with the batch, since a small one costs little to ask for again.
-const MIN_HOME_TIMEOUT: Duration = Duration::from_millis(15);
-const HOME_TIMEOUT_PER_KIB: Duration = Duration::from_micros(60);
+/// A home answers from its caches. The next source is asked too after a delay that grows with the batch, since a small one
+/// costs little to ask for again.
+const MIN_HOME_HEDGE_DELAY: Duration = Duration::from_millis(15);
+const HOME_HEDGE_DELAY_PER_KIB: Duration = Duration::from_micros(60);
 /// A busier parent is spared the loads that no search waits for.
 const MAX_WARMING_PARENT_LOAD_PERCENT: u8 = 50;
 /// The next source is asked too if an owner has not answered after this time.
@@ -123,12 +124,7 @@ impl ChunkLoader {
         let permits = window.acquire_many(byte_count.min(WINDOW_BYTES) as u32).await;
         let mut call = pin!(async {
             match source {
-                Source::Home => {
-                    let call = self.load_from_searcher(member, batch, true);
-                    let timeout = MIN_HOME_TIMEOUT + HOME_TIMEOUT_PER_KIB * (byte_count >> 10) as u32;
-                    let failed = environment.run_with_timeout(timeout, call).await;
-                    failed.unwrap_or_else(|| fail_loads(batch, "the home searcher does not answer"))
-                }
+                Source::Home => self.load_from_searcher(member, batch, true).await,
                 Source::Parent => {
                     // A parent that is being replaced has no use for the segment.
                     let is_replaced = self.create_tree().is_draining(&batch[0].source, member);
@@ -149,6 +145,12 @@ impl ChunkLoader {
         });
         // A parent that answers probes is late because of its own sources, which a hedge would load further.
         let is_hedged = async {
+            if source == Source::Home {
+                environment
+                    .sleep(MIN_HOME_HEDGE_DELAY + HOME_HEDGE_DELAY_PER_KIB * (byte_count >> 10) as u32)
+                    .await;
+                return true;
+            }
             self.peers.environment.sleep(OWNER_HEDGE_DELAY).await;
             self.reserve_hedges(Hedge::AfterDelay, [FULL_READ_BYTES])
         };
@@ -158,7 +160,7 @@ impl ChunkLoader {
                 [] => failed,
                 _ => self.load_from_sources(next_sources, failed.into_iter().map(|(load, _)| load).collect(), window).await,
             },
-            true = is_hedged, if next_sources == [Source::Store] => {}
+            true = is_hedged, if source == Source::Home || next_sources == [Source::Store] => {}
         }
         let (attempt_failures, mut hedge_failures) =
             match select(attempt, self.load_from_sources(next_sources, batch.to_vec(), window)).await {
