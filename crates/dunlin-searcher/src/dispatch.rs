@@ -33,13 +33,15 @@ impl SearcherNode {
         indexes: &'a [Arc<IndexMetadata>],
         time_range: TimeRange,
     ) -> Placement<'a> {
+        let topology = self.peers.topology.get_topology();
         let rules = PlacementRules {
             config: &self.config,
             core_count: self.environment.get_core_count() as u64,
             cache_bytes: self.reads.loader.cache.get_memory_capacity(),
+            searcher_count: topology.searchers.len() as u64,
             recent_start: self.environment.get_wall_time().saturating_sub(RECENT_SPAN),
         };
-        Placement::new(rules, self.peers.topology.get_topology(), root_unit, indexes, time_range)
+        Placement::new(rules, topology, root_unit, indexes, time_range)
     }
 
     pub(crate) fn create_preference(&self, search_hash: Option<u64>) -> ReplicaPreference {

@@ -91,7 +91,7 @@ impl SearcherNode {
             Ok(node.list_home_segments(request.unit))
         });
         self.register_handler(server, |node, request: ShardSearchRequest| async move {
-            node.serve_shard_search(&request).await
+            node.serve_shard_search(request).await
         });
         self.register_handler(server, |node, request: WorkingSetRequest| async move {
             let mut segments = node.reads.working_set.list_chunks(request.unit, request.max_bytes);

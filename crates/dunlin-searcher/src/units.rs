@@ -7,7 +7,8 @@
 //! | Slot | Large segments that are older than an hour or do not fit in their shard unit, by hash of their period |
 //!
 //! Fetches read every column, several times the bytes of searches. So that the replicas of a large shard unit do not
-//! each cache those, the fetches from its large segments go to slots too.
+//! each cache those, the fetches from its large segments go to slots too. That slot is the segment's home, and also
+//! serves its searches once it no longer fits in the shard unit, so the tier then needs only one copy.
 
 use std::sync::Arc;
 
@@ -25,7 +26,10 @@ const SLOT_COUNT: u64 = 2_048;
 const RANGE_ROW_DIVISOR: u64 = 3;
 /// Searches read about 35 bytes of a row, so a shard unit fills up to 55% of a cache.
 const CACHE_BYTES_PER_UNIT_ROW: u64 = 64;
-/// The periods that group fetches have this share of `partition_rows`.
+/// The shard units of one index have at most a row for this many bytes of the tier's caches. They repeat what homes hold,
+/// and those of a busy index have two replicas or more. See `journal/full-hour-runs.md`.
+const TIER_BYTES_PER_UNIT_ROW: u64 = 1_024;
+/// The period of a home has this share of `partition_rows` for each core.
 const FETCH_ROW_DIVISOR: u64 = 4;
 
 /// The finalizer of SplitMix64, over two inputs.
@@ -91,6 +95,7 @@ pub(crate) struct PlacementRules<'a> {
     pub core_count: u64,
     /// The capacity of a searcher's memory cache.
     pub cache_bytes: u64,
+    pub searcher_count: u64,
     /// A segment that ends earlier is old.
     pub recent_start: Timestamp,
 }
@@ -106,10 +111,21 @@ impl PlacementRules<'_> {
         segments: &[Arc<SegmentEntry>],
     ) -> impl Fn(&SegmentSummary) -> SegmentPlacement {
         let (config, recent_start, uuid) = (self.config, self.recent_start, index.uuid);
+        let max_local_rows = config.max_local_rows_per_core.saturating_mul(self.core_count);
+        let tier_rows = match self.searcher_count {
+            // The one searcher shares its chunks among all units.
+            ..=1 => u64::MAX,
+            count => {
+                self.cache_bytes.saturating_mul(count)
+                    / TIER_BYTES_PER_UNIT_ROW
+                    / index.shards.len().max(1) as u64
+            }
+        };
         let max_unit_rows = config
             .max_unit_rows_per_core
             .saturating_mul(self.core_count)
-            .min(self.cache_bytes / CACHE_BYTES_PER_UNIT_ROW);
+            .min(self.cache_bytes / CACHE_BYTES_PER_UNIT_ROW)
+            .min(tier_rows.max(max_local_rows));
         let (mut row_count, mut unit_start) = (0, self.recent_start);
         for entry in segments.iter().take_while(|entry| entry.summary.time_range.end >= self.recent_start) {
             row_count += u64::from(entry.summary.row_count);
@@ -118,25 +134,22 @@ impl PlacementRules<'_> {
                 break;
             }
         }
-        let max_local_rows = config.max_local_rows_per_core.saturating_mul(self.core_count);
+        let home_rows = (config.partition_rows / FETCH_ROW_DIVISOR).saturating_mul(self.core_count);
         let unit = match row_count > max_local_rows / RANGE_ROW_DIVISOR {
             true => compute_shard_unit(uuid, shard),
             false => find_unit(table, index, shard),
         };
         move |summary| {
             let is_large = summary.row_count >= config.min_distributed_segment_rows;
-            let compute_fetch_unit =
-                || compute_slot(uuid, summary, config.partition_rows / FETCH_ROW_DIVISOR);
+            let compute_home = || compute_slot(uuid, summary, home_rows);
             if is_large && summary.time_range.end < unit_start {
-                return SegmentPlacement {
-                    unit: compute_slot(uuid, summary, config.partition_rows),
-                    fetch_unit: (summary.time_range.end >= recent_start).then(compute_fetch_unit),
+                let unit = match summary.time_range.end >= recent_start {
+                    true => compute_home(),
+                    false => compute_slot(uuid, summary, config.partition_rows),
                 };
+                return SegmentPlacement { unit, fetch_unit: None };
             }
-            SegmentPlacement {
-                unit,
-                fetch_unit: (is_large && row_count > max_local_rows).then(compute_fetch_unit),
-            }
+            SegmentPlacement { unit, fetch_unit: (is_large && row_count > max_local_rows).then(compute_home) }
         }
     }
 }
@@ -166,6 +179,14 @@ mod tests {
 
     /// Places one segment of `row_count` rows for each of the `minute_count` minutes before time 0, newest first.
     fn place_segments(minute_count: i64, row_count: u32) -> Vec<SegmentPlacement> {
+        place_segments_in_tier(minute_count, row_count, 16)
+    }
+
+    fn place_segments_in_tier(
+        minute_count: i64,
+        row_count: u32,
+        searcher_count: u64,
+    ) -> Vec<SegmentPlacement> {
         let create_entry = |minute: i64| {
             let summary = SegmentSummary {
                 id: SegmentId { shard: ShardId(1), epoch: Epoch(1), number: minute as u64 },
@@ -184,8 +205,13 @@ mod tests {
         let segments: Vec<_> = (0..minute_count).map(create_entry).collect();
         let (table, config, index) =
             (&AssignmentTable::default(), &SearcherConfig::default(), create_index("logs"));
-        let rules =
-            PlacementRules { config, core_count: 1, cache_bytes: 1 << 30, recent_start: -59 * MINUTE };
+        let rules = PlacementRules {
+            config,
+            core_count: 1,
+            cache_bytes: 1 << 30,
+            searcher_count,
+            recent_start: -59 * MINUTE,
+        };
         let place_segment = rules.create_placer(table, &index, ShardId(1), &segments);
         segments.iter().map(|entry| place_segment(&entry.summary)).collect()
     }
@@ -195,6 +221,17 @@ mod tests {
         let table = AssignmentTable { range_starts: ["b".to_owned()].into(), ..AssignmentTable::default() };
         let units = ["a", "az", "b", "c"].map(|name| find_unit(&table, &create_index(name), ShardId(1)));
         assert!(units[0] == units[1] && units[1] != units[2] && units[2] == units[3]);
+    }
+
+    #[test]
+    fn small_tier_searches_older_rows_on_their_homes() {
+        let [small_tier, large_tier] =
+            [2, 16].map(|searcher_count| place_segments_in_tier(60, 100_000, searcher_count));
+        assert!(large_tier.iter().all(|placement| placement.unit.is_shard_unit()));
+        assert_eq!(small_tier[..20], large_tier[..20]);
+        for (small, large) in small_tier.iter().zip(large_tier).skip(20) {
+            assert_eq!((Some(small.unit), small.fetch_unit), (large.fetch_unit, None));
+        }
     }
 
     #[test]

@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use dunlin_core::{ErrorKind, HashSet, Result, format_error};
 use dunlin_protocol::IndexMetadata;
-use dunlin_scheduler::{InlineSlot, Phase, SearchClass, Ticket};
+use dunlin_scheduler::{InlineSlot, Phase, Ticket};
 use dunlin_views::{Resolved, SnapshotRequest};
+use futures::FutureExt;
 use futures::future::try_join_all;
 
 use super::{RootSearch, run_distributed};
@@ -37,9 +38,7 @@ impl RootSearch<'_> {
     pub(super) fn find_fan_out(&self) -> Option<Arc<FanOut>> {
         let environment = &self.node.environment;
         let is_recent = self.time_range.start >= environment.get_wall_time().saturating_sub(RECENT_SPAN);
-        if self.ticket.get_class() != SearchClass::Ordinary
-            || !can_search_by_shard(self.indexes, self.request, self.options, is_recent)
-        {
+        if !can_search_by_shard(self.indexes, self.request, self.options, is_recent) {
             return None;
         }
         let create_fan_out = || Result::<_>::Ok(Arc::new(FanOut::new(environment.get_core_count())));
@@ -61,7 +60,12 @@ impl RootSearch<'_> {
                 let call_count = (response.shard_count - 1) * (1 + u32::from(!response.rows.is_empty()));
                 Ok(Some((response, call_count)))
             }
-            Some(Err(error)) if matches!(error.kind, ErrorKind::Overloaded | ErrorKind::BodyTooLarge) => {
+            Some(Err(error))
+                if matches!(
+                    error.kind,
+                    ErrorKind::Overloaded | ErrorKind::BodyTooLarge | ErrorKind::Preempted
+                ) =>
+            {
                 Err(error)
             }
             _ => {
@@ -125,7 +129,7 @@ impl RootSearch<'_> {
                 Box::pin(node.search_shard(&call, ticket)).await?
             } else {
                 let group = node.create_group(&placement, unit, &preference);
-                let attempt = |member| node.call_or_serve(member, &call, node.serve_shard_search(&call));
+                let attempt = |member| node.call_or_serve(member, &call, node.run_shard_search(&call));
                 node.peers
                     .run_hedged(&group.candidates, group.hedging, attempt)
                     .await
@@ -182,18 +186,38 @@ impl RootSearch<'_> {
 }
 
 impl SearcherNode {
-    pub(crate) async fn serve_shard_search(&self, call: &ShardSearchRequest) -> Result<ShardSearchResponse> {
+    pub(crate) async fn serve_shard_search(
+        self: &Arc<Self>,
+        call: ShardSearchRequest,
+    ) -> Result<ShardSearchResponse> {
+        let (ticket, call) = (&Arc::new(self.admit_from_header(&call.header)?), &Arc::new(call));
+        let start_heavy = || {
+            let (node, call, ticket) = (self.clone(), call.clone(), ticket.clone());
+            async move { node.run_admitted_shard_search(&call, &ticket).await }.boxed()
+        };
+        let start_ordinary = || self.run_admitted_shard_search(call, ticket);
+        self.isolation.run_search(ticket, &call.request, start_ordinary, start_heavy).await
+    }
+
+    async fn run_shard_search(&self, call: &ShardSearchRequest) -> Result<ShardSearchResponse> {
+        self.run_admitted_shard_search(call, &self.admit_from_header(&call.header)?).await
+    }
+
+    async fn run_admitted_shard_search(
+        &self,
+        call: &ShardSearchRequest,
+        ticket: &Ticket,
+    ) -> Result<ShardSearchResponse> {
         let unit = compute_shard_unit(call.index.uuid, call.shard);
         self.load_meter.record_arrival(unit, None);
-        let ticket = self.admit_from_header(&call.header)?;
-        let response = Box::pin(self.search_shard(call, &ticket)).await;
+        let response = Box::pin(self.search_shard(call, ticket)).await;
         self.load_meter
             .record_cost(&[unit], RequestCost { cpu_time: ticket.get_used_time(), ..RequestCost::default() });
         let response =
             response.map(|response| ShardSearchResponse { cpu_time: ticket.get_used_time(), ..response });
         // The root finds the same error on its own views, and handles it there.
         response.map_err(|error| match error.kind {
-            ErrorKind::Overloaded => error,
+            ErrorKind::Overloaded | ErrorKind::Preempted => error,
             _ => format_error!(Unavailable, "cannot search shard {}: {error}", call.shard),
         })
     }
