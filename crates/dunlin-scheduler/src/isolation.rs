@@ -3,7 +3,7 @@
 //! The scheduler can reorder searches only between steps, and one step of a heavy search (compiling its patterns,
 //! merging a million terms) takes up to seconds. Such a search is therefore polled on the background pool, which the
 //! operating system preempts. Its request shows whether a search is heavy, except for the number of distinct terms or
-//! fields: a search that finds many is restarted as a heavy one, and so are its tenant's next ones. A search
+//! fields: a search that finds many is restarted as a heavy one, and so are its tenant's next ones on that field. A search
 //! with any other long step is restarted too.
 //!
 //! Invariant: a search never changes its class while it runs, so it cannot hold a slot of an ordinary lane while it
@@ -30,23 +30,36 @@ const MAX_ORDINARY_WEIGHT: usize = 256;
 /// About 100,000 short terms, or 30,000 buckets with children.
 const MAX_ORDINARY_RESULT_BYTES: usize = 4 << 20;
 const DEMOTION_DURATION: Duration = Duration::from_secs(30);
+/// Each new field costs other tenants one long step. So from this many on, all of a tenant's fields are demoted.
+const MAX_DEMOTED_FIELD_COUNT: usize = 8;
+
+/// A field of `terms`, or `None` for all results of unbounded size.
+type DemotionKey = Option<String>;
 
 pub struct Isolation {
     environment: Environment,
-    /// The time until which each tenant's `terms` searches are heavy.
-    demotion_end_times: Mutex<HashMap<u64, MonotonicTime>>,
+    /// By tenant, the time until which its searches with each key are heavy.
+    demotion_end_times: Mutex<HashMap<u64, Vec<(DemotionKey, MonotonicTime)>>>,
     heavy_search_count: Counter,
 }
 
-fn has_unbounded_result(request: &SearchRequest) -> bool {
-    request.kind == RequestKind::ListFields || has_terms_aggregation(&request.aggregations)
-}
-
-fn has_terms_aggregation(aggregations: &[Aggregation]) -> bool {
-    aggregations.iter().any(|aggregation| {
-        matches!(aggregation.kind, AggregationKind::Terms(_) | AggregationKind::Table(_))
-            || has_terms_aggregation(&aggregation.children)
-    })
+/// The parts of `request` whose size it does not bound: the field of each `terms`, and `None` for any other.
+fn list_unbounded_parts(request: &SearchRequest) -> Vec<Option<&str>> {
+    fn add_parts<'a>(aggregations: &'a [Aggregation], parts: &mut Vec<Option<&'a str>>) {
+        for aggregation in aggregations {
+            match &aggregation.kind {
+                AggregationKind::Terms(terms) => {
+                    parts.push(terms.extra_sources.is_empty().then_some(&terms.source.field))
+                }
+                AggregationKind::Table(_) => parts.push(None),
+                _ => {}
+            }
+            add_parts(&aggregation.children, parts);
+        }
+    }
+    let mut parts = Vec::from_iter((request.kind == RequestKind::ListFields).then_some(None));
+    add_parts(&request.aggregations, &mut parts);
+    parts
 }
 
 impl Isolation {
@@ -60,8 +73,29 @@ impl Isolation {
     }
 
     fn is_demoted(&self, tenant: u64, request: &SearchRequest) -> bool {
-        let is_current = |end_time: &MonotonicTime| *end_time > self.environment.get_monotonic_time();
-        has_unbounded_result(request) && self.demotion_end_times.lock().get(&tenant).is_some_and(is_current)
+        let tenants = self.demotion_end_times.lock();
+        let Some(end_times) = tenants.get(&tenant) else { return false };
+        let (parts, now) = (list_unbounded_parts(request), self.environment.get_monotonic_time());
+        (end_times.iter().filter(|(_, end_time)| *end_time > now))
+            .any(|(key, _)| parts.iter().any(|part| key.is_none() || key.as_deref() == *part))
+    }
+
+    fn demote_search(&self, tenant: u64, request: &SearchRequest) {
+        let field = match list_unbounded_parts(request)[..] {
+            [] => return,
+            [field] => field,
+            _ => None,
+        };
+        let (now, mut tenants) = (self.environment.get_monotonic_time(), self.demotion_end_times.lock());
+        tenants.retain(|_, end_times| {
+            end_times.retain(|(_, end_time)| *end_time > now);
+            !end_times.is_empty()
+        });
+        let end_times = tenants.entry(tenant).or_default();
+        end_times.retain(|(key, _)| key.as_deref() != field);
+        let field = field.filter(|_| end_times.len() < MAX_DEMOTED_FIELD_COUNT);
+        end_times.retain(|(key, _)| key.as_deref() != field);
+        end_times.push((field.map(str::to_owned), now + DEMOTION_DURATION));
     }
 
     /// Called between the steps of a search, with the size of its result so far. An error ends an ordinary search,
@@ -72,11 +106,8 @@ impl Isolation {
         request: &SearchRequest,
         byte_count: usize,
     ) -> Result<()> {
-        if byte_count > MAX_ORDINARY_RESULT_BYTES && has_unbounded_result(request) {
-            let (now, mut end_times) =
-                (self.environment.get_monotonic_time(), self.demotion_end_times.lock());
-            end_times.retain(|_, end_time| *end_time > now);
-            end_times.insert(ticket.get_tenant(), now + DEMOTION_DURATION);
+        if byte_count > MAX_ORDINARY_RESULT_BYTES {
+            self.demote_search(ticket.get_tenant(), request);
         }
         if ticket.get_class() == SearchClass::Heavy {
             return ticket.limits.check_interruption();
@@ -159,7 +190,7 @@ async fn poll_in_background<T: Send + 'static>(
 
 #[cfg(test)]
 mod tests {
-    use dunlin_query::{BoolQuery, CaseMode, Predicate, Query};
+    use dunlin_query::{BoolQuery, CaseMode, Predicate, Query, TermsAggregation, ValueSource};
 
     use super::*;
     use crate::SchedulerConfig;
@@ -185,5 +216,32 @@ mod tests {
                 Ok(())
             );
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_terms_demote_only_their_field_until_many_are_demoted() {
+        let isolation = Isolation::new(&Environment::create_seeded(1));
+        let create_request = |fields: &[usize]| {
+            let create_terms = |number| {
+                let source = ValueSource { field: format!("field_{number}"), missing: None };
+                let kind = AggregationKind::Terms(TermsAggregation::new(source));
+                Aggregation { name: String::new(), kind, children: Vec::new() }
+            };
+            SearchRequest {
+                aggregations: fields.iter().map(create_terms).collect(),
+                ..SearchRequest::default()
+            }
+        };
+        for number in 0..=MAX_DEMOTED_FIELD_COUNT {
+            assert!(!isolation.is_demoted(1, &create_request(&[number])));
+            isolation.demote_search(1, &create_request(&[number]));
+            assert!(isolation.is_demoted(1, &create_request(&[number, 100])));
+        }
+        assert!(isolation.is_demoted(1, &create_request(&[100])));
+        assert!(
+            !isolation.is_demoted(1, &create_request(&[])) && !isolation.is_demoted(2, &create_request(&[0]))
+        );
+        tokio::time::advance(DEMOTION_DURATION).await;
+        assert!(!isolation.is_demoted(1, &create_request(&[0])));
     }
 }
