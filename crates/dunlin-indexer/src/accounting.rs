@@ -51,21 +51,19 @@ impl Drop for Reservation {
 
 /// An exponentially weighted moving average.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct WriteRate {
+pub(crate) struct WriteRate<const TIME_CONSTANT_SECONDS: u8 = 15> {
     bytes_per_second: f64,
     time: MonotonicTime,
 }
 
-impl WriteRate {
-    const TIME_CONSTANT_SECONDS: f64 = 15.0;
-
+impl<const TIME_CONSTANT_SECONDS: u8> WriteRate<TIME_CONSTANT_SECONDS> {
     pub(crate) fn get_bytes_per_second(&self, now: MonotonicTime) -> f64 {
-        self.bytes_per_second * (-(now - self.time).as_secs_f64() / Self::TIME_CONSTANT_SECONDS).exp()
+        self.bytes_per_second * (-(now - self.time).as_secs_f64() / f64::from(TIME_CONSTANT_SECONDS)).exp()
     }
 
     pub(crate) fn add_bytes(&mut self, byte_count: usize, now: MonotonicTime) {
         self.bytes_per_second =
-            self.get_bytes_per_second(now) + byte_count as f64 / Self::TIME_CONSTANT_SECONDS;
+            self.get_bytes_per_second(now) + byte_count as f64 / f64::from(TIME_CONSTANT_SECONDS);
         self.time = now;
     }
 }

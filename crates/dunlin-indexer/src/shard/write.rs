@@ -600,20 +600,20 @@ impl Shard {
         if state.write_rate.get_bytes_per_second(now) <= threshold {
             return Vec::new();
         }
-        let is_hot = |&(batch_index, uuid): &(u32, IndexUuid)| {
-            state
-                .indexes
-                .get(&uuid)
-                .is_some_and(|index| index.write_rate.get_bytes_per_second(now) > threshold)
-                && batch
-                    .operations
-                    .iter()
-                    .any(|operation| operation.index == batch_index && operation.id.is_empty())
+        let is_hot = |uuid: &IndexUuid| {
+            state.indexes.get(uuid).is_some_and(|index| {
+                index
+                    .write_rate
+                    .get_bytes_per_second(now)
+                    .min(index.generated_id_rate.get_bytes_per_second(now))
+                    > threshold
+            })
         };
-        let indexes = (0..).zip(batch.indexes.iter().map(|index| index.uuid));
-        let (confirmed_indexes, unconfirmed_indexes): (Vec<_>, Vec<_>) = indexes
+        let (confirmed_indexes, unconfirmed_indexes): (Vec<_>, Vec<_>) = batch
+            .indexes
+            .iter()
+            .map(|index| index.uuid)
             .filter(is_hot)
-            .map(|(_, uuid)| uuid)
             .partition(|uuid| state.indexes.get(uuid).is_some_and(|index| index.is_retention_confirmed));
         if !unconfirmed_indexes.is_empty() {
             state.unconfirmed_hot_indexes.extend(unconfirmed_indexes);

@@ -226,6 +226,8 @@ pub(crate) struct Index {
     /// When a batch last needed the ids outside the id window.
     pub last_exact_write_time: Option<MonotonicTime>,
     pub write_rate: WriteRate,
+    /// Of the rows that a further shard could take. It forgets a burst before the index may grow again.
+    pub generated_id_rate: WriteRate<2>,
     /// Whether this owner knows the catalog's retention and version to be at least those of `settings`. An added shard
     /// receives the catalog's, so the index is not reported as hot while this is false.
     pub is_retention_confirmed: bool,
@@ -252,6 +254,7 @@ impl Index {
             last_exact_write_time: None,
             last_lookup_time: MonotonicTime::default(),
             write_rate: WriteRate::default(),
+            generated_id_rate: WriteRate::default(),
             is_retention_confirmed: true,
             tenant: 0,
             publish_lock: Arc::default(),

@@ -402,7 +402,11 @@ impl ShardState {
         }
         index.tenant = tenant;
         index.write_rate.add_bytes(record.byte_count, now);
-        if writes.rows.iter().any(|row| !row.id.is_empty()) {
+        let generated_count = writes.rows.iter().filter(|row| row.id.is_empty()).count();
+        index
+            .generated_id_rate
+            .add_bytes(record.byte_count * generated_count / writes.rows.len().max(1), now);
+        if generated_count < writes.rows.len() {
             index.last_lookup_time = now;
         }
         index.buffer.append_writes(record);

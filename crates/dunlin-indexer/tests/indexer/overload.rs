@@ -87,6 +87,18 @@ async fn reports_only_hot_indexes_with_generated_ids() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn burst_that_has_ended_does_not_keep_an_index_hot() {
+    let cluster =
+        Cluster::start(3, 1, IndexerConfig { hot_index_bytes_per_second: 1_000, ..create_short_config() })
+            .await;
+    let index = create_index(1, 1);
+    cluster.write_documents(&index, &create_lines(0..5_000)).await;
+    cluster.sleep_seconds(10.0).await;
+    let response = cluster.call_node(0, &cluster.create_batch(&index, &create_lines(0..5))).await.unwrap();
+    assert!(matches!(response, BatchResponse::Applied(outcome, ..) if outcome.hot_indexes.is_empty()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn reports_a_recovered_index_as_hot_only_if_the_catalog_has_its_retention() {
     let cluster =
         Cluster::start(3, 1, IndexerConfig { hot_index_bytes_per_second: 1_000, ..create_short_config() })
