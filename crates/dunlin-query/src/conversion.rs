@@ -351,13 +351,22 @@ impl Conversion {
     #[inline]
     pub fn keeps_string(&self, text: &[u8]) -> bool {
         match self {
-            Self::Raw | Self::Strings => true,
             Self::Keyword { ignore_above } => ignore_above.is_none_or(|limit| text.len() <= limit as usize),
-            Self::Adjusted(inner, options) => {
-                inner.keeps_string(text)
-                    && options.ignore_above.is_none_or(|limit| text.len() <= limit as usize)
-            }
             Self::RawWithDates { .. } => !starts_like_date(text),
+            _ => self.keeps_strings_up_to(text.len()),
+        }
+    }
+
+    /// Whether [`Self::keeps_string`] holds for every text of at most `max_length` bytes.
+    pub fn keeps_strings_up_to(&self, max_length: usize) -> bool {
+        let admits_length =
+            |ignore_above: Option<_>| ignore_above.is_none_or(|limit| max_length <= limit as usize);
+        match self {
+            Self::Raw | Self::Strings => true,
+            Self::Keyword { ignore_above } => admits_length(*ignore_above),
+            Self::Adjusted(inner, options) => {
+                inner.keeps_strings_up_to(max_length) && admits_length(options.ignore_above)
+            }
             _ => false,
         }
     }

@@ -15,6 +15,7 @@ mod substring;
 mod templates;
 mod text;
 mod text_builder;
+mod text_counts;
 mod text_search;
 mod token_matcher;
 mod value_index;

@@ -12,6 +12,7 @@ use crate::{Bitmap, PackedArray};
 
 /// How far ahead a scan prefetches, in bytes. The CPU's own prefetcher stops at each 4 KiB page.
 const PREFETCH_DISTANCE: usize = 3_072;
+pub(crate) const REMAINDER_COUNT: u32 = 1_024;
 const LANE_COUNTER_COUNT: usize = 512;
 
 pub(crate) fn count_ones(words: &[u64]) -> u32 {
@@ -124,6 +125,14 @@ pub(crate) fn match_set(array: &PackedArray<'_>, set: &Bitmap, words: &mut Vec<u
     complete_scan(array, first_word, words, |value| {
         u32::try_from(value).is_ok_and(|value| set.contains(value))
     });
+}
+
+/// As [`match_set`] for each value modulo [`REMAINDER_COUNT`], which is the length of `set`.
+pub(crate) fn match_remainders(array: &PackedArray<'_>, set: &Bitmap, words: &mut Vec<u64>) {
+    let first_word = words.len();
+    #[cfg(target_arch = "x86_64")]
+    x86::match_remainders(x86::detect_level(), array, set, words);
+    complete_scan(array, first_word, words, |value| set.contains(value as u32 % REMAINDER_COUNT));
 }
 
 /// Appends the words that a vector kernel has not produced.

@@ -197,7 +197,7 @@ impl<'a> PackedArray<'a> {
     }
 
     /// The indexes whose value is in `low..=high`. The result is only complete within `indexes`.
-    pub(crate) fn match_range(&self, indexes: Range<u32>, low: u64, high: u64) -> Bitmap {
+    pub fn match_range(&self, indexes: Range<u32>, low: u64, high: u64) -> Bitmap {
         let high = high.min(self.mask);
         if low > high {
             return Bitmap::new_empty(self.length);
@@ -208,6 +208,14 @@ impl<'a> PackedArray<'a> {
     /// As [`Self::match_range`], for the values in `set`.
     pub(crate) fn scan_set(&self, indexes: Range<u32>, set: &Bitmap) -> Bitmap {
         self.scan_words(indexes, |part, words| kernels::match_set(part, set, words))
+    }
+
+    /// As [`Self::match_range`], for a superset of the indexes whose value is one of `values`: those with the same
+    /// remainder modulo 1,024.
+    pub fn match_remainders(&self, indexes: Range<u32>, values: impl Iterator<Item = u64>) -> Bitmap {
+        let mut set = Bitmap::new_empty(kernels::REMAINDER_COUNT);
+        values.for_each(|value| set.insert(value as u32 % kernels::REMAINDER_COUNT));
+        self.scan_words(indexes, |part, words| kernels::match_remainders(part, &set, words))
     }
 
     /// `scan` appends a word for each 64 values of the array that it is given.
@@ -245,15 +253,21 @@ impl Offsets<'_> {
         self.0.length.saturating_sub(1)
     }
 
-    /// The length of the shortest range, or `u32::MAX` if there is none.
-    pub fn find_min_length(&self) -> u32 {
+    fn fold_lengths(&self, initial: u32, combine: impl Fn(u32, u32) -> u32) -> u32 {
         let mut offsets = Vec::new();
         self.0.decode_u32(0..self.0.len(), &mut offsets);
-        let lengths = offsets
-            .iter()
-            .zip(offsets.get(1..).unwrap_or_default())
-            .map(|(start, end)| end.saturating_sub(*start));
-        lengths.fold(u32::MAX, u32::min)
+        let ranges = offsets.iter().zip(offsets.get(1..).unwrap_or_default());
+        ranges.map(|(start, end)| end.wrapping_sub(*start)).fold(initial, combine)
+    }
+
+    /// The length of the shortest range, or `u32::MAX` if there is none.
+    pub fn find_min_length(&self) -> u32 {
+        self.fold_lengths(u32::MAX, u32::min)
+    }
+
+    /// At least the length of the longest range, and less than twice that.
+    pub fn find_length_bound(&self) -> u32 {
+        self.fold_lengths(0, |bits, length| bits | length)
     }
 
     #[inline(always)]

@@ -333,7 +333,12 @@ impl<'a> Collector<'a> {
                 // The weights of the other keys' rows must be summed.
                 let selection =
                     (parent_hash, self.plan.selected_hashes.as_deref().filter(|_| !self.is_weighted));
-                let mut other_count =
+                let selected_keys = self.plan.selected_keys.as_deref().filter(|_| selection.1.is_some());
+                let candidates = selected_keys.and_then(|keys| reader.find_candidate_rows(keys, rows));
+                let mut other_count = rows.count_rows();
+                let rows = candidates.as_ref().map_or(rows, |bitmap| rows.replace_mask(bitmap));
+                other_count -= rows.count_rows();
+                other_count +=
                     reader.split_selected_rows(rows, selection, partition, |id, row_count, part| {
                         parts.push((id, row_count, part_rows.len()..part_rows.len() + part.len()));
                         part_rows.extend_from_slice(part);
@@ -389,14 +394,20 @@ impl<'a> Collector<'a> {
                         })?;
                     }
                     _ => {
-                        reader.split_rows(rows, !children.is_empty(), partition, |id, row_count, part| {
+                        let needs_rows = !children.is_empty();
+                        let mut collect_part = |id, row_count, part: Rows| {
                             check_key_limit(id, self.key_limit, context)?;
-                            collect_rows(
-                                children,
-                                state.add_to_bucket(id.into(), row_count, context)?,
-                                Rows::List(part),
-                                context,
-                            )
+                            let states = state.add_to_bucket(id.into(), row_count, context)?;
+                            collect_rows(children, states, part, context)
+                        };
+                        let remaining = if needs_rows {
+                            reader.split_frequent_keys(rows, &mut collect_part)?
+                        } else {
+                            None
+                        };
+                        let rows = remaining.as_ref().map_or(rows, |bitmap| rows.replace_mask(bitmap));
+                        reader.split_rows(rows, needs_rows, partition, |id, row_count, part| {
+                            collect_part(id, row_count, Rows::List(part))
                         })?
                     }
                 }

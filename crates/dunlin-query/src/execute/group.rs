@@ -242,6 +242,20 @@ pub(crate) fn visit_value_indexes(index: &ValueIndex, rows: Rows, mut visit: imp
     }
 }
 
+/// Appends the element of `codes` for each of `rows`. `buffer` is scratch space.
+pub(crate) fn gather_dense_codes(
+    codes: PackedArray,
+    rows: Rows,
+    buffer: &mut Vec<u32>,
+    output: &mut Vec<u32>,
+) {
+    match rows {
+        Rows::Range { start, end } => codes.decode_u32(start..end, output),
+        Rows::Masked { bitmap, start, end } => codes.gather_masked_u32(bitmap, start..end, buffer, output),
+        Rows::List(rows) => codes.gather_u32(rows, output),
+    }
+}
+
 /// Appends every value of `rows` to `output`. `buffer` is scratch space.
 pub(crate) fn gather_floats(
     column: &NumberColumn,
@@ -328,6 +342,12 @@ impl<'a> ValueColumn<'a> {
         }
     }
 
+    /// The codes by row, if every row has one value and equal values have equal codes.
+    pub fn get_dense_codes(&self) -> Option<PackedArray<'_>> {
+        let is_dense = self.get_value_index().is_some_and(ValueIndex::is_dense);
+        self.get_codes().filter(|_| is_dense)
+    }
+
     /// Whether equal values usually have equal codes.
     pub fn has_shared_codes(&self) -> bool {
         self.code_count == 1 || self.get_codes().is_some()
@@ -361,16 +381,10 @@ impl<'a> ValueColumn<'a> {
         let Some(index) = self.get_value_index() else {
             return output.resize(output.len() + rows.count_rows() as usize, 0);
         };
-        match (self.get_codes(), rows) {
-            (None, _) if index.is_dense() => rows.append_to(output),
-            (Some(codes), Rows::Range { start, end }) if index.is_dense() => {
-                codes.decode_u32(start..end, output)
-            }
-            (Some(codes), Rows::Masked { bitmap, start, end }) if index.is_dense() => {
-                codes.gather_masked_u32(bitmap, start..end, buffer, output)
-            }
-            (Some(codes), _) if index.is_dense() => codes.gather_u32(rows.list_rows(buffer), output),
-            (codes, _) => rows.visit_rows(|row| {
+        match self.get_codes() {
+            None if index.is_dense() => rows.append_to(output),
+            Some(codes) if index.is_dense() => gather_dense_codes(codes, rows, buffer, output),
+            codes => rows.visit_rows(|row| {
                 let read_code =
                     |value_index| codes.map_or(value_index, |codes| codes.get(value_index) as u32);
                 output.push(index.get_value_range(row).next().map_or(self.code_count, read_code));

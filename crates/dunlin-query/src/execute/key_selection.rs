@@ -1,10 +1,20 @@
 //! Discards the rows whose key an earlier pass did not select, before any key is converted or any row is sorted.
 
-use super::group::ValueColumn;
+use dunlin_segment::Bitmap;
+
+use super::group::{StoredColumn, ValueColumn};
 use super::partition::Partition;
-use super::value_hashes::{CodeHashes, MISSING_HASH, gather_integers, has_unshared_integers, hash_integers};
+use super::rows::Rows;
+use super::value_hashes::{
+    CodeHashes, MISSING_HASH, gather_integers, get_base_and_step, has_only_integers, has_unshared_integers,
+    hash_integers,
+};
+use crate::Value;
+use crate::conversion::Conversion;
 use crate::request::nested_terms::extend_path_by_hash;
 
+/// Looking a key up costs about as much as hashing this many rows.
+const MIN_SCANNED_ROWS_PER_KEY: usize = 16;
 const FILTER_LENGTH: usize = 4_096;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -26,6 +36,41 @@ pub(super) struct KeySelection<'a> {
     /// Parallel to `path_hashes`: the code that stands for all equal integers in the current row group.
     integer_codes: Vec<Option<u32>>,
     hashes: Vec<u64>,
+}
+
+/// A superset of those of `rows` whose value in `column` is one of `keys`, if one vector scan finds it and every row has
+/// a key.
+pub(super) fn find_candidate_rows(column: &ValueColumn, keys: &[Value], rows: Rows) -> Option<Bitmap> {
+    let span =
+        rows.get_span().filter(|_| rows.count_rows() as usize >= MIN_SCANNED_ROWS_PER_KEY * keys.len())?;
+    column.get_value_index().filter(|index| index.is_dense())?;
+    let (stored_codes, codes) = match &column.stored {
+        StoredColumn::Strings(strings) => {
+            let keeps_strings = match column.conversion {
+                Conversion::RawWithDates { .. } => !strings.may_have_dates(),
+                conversion => conversion.keeps_strings_up_to(strings.find_length_bound()? as usize),
+            };
+            let mut buffer = Vec::new();
+            let find_code = |key: &Value| match key {
+                Value::String(text) => strings.find_sorted_entry(text.as_bytes(), &mut buffer).map(u64::from),
+                _ => None,
+            };
+            let ordinals = strings.get_ordinals().filter(|_| keeps_strings && strings.is_sorted())?;
+            (ordinals, keys.iter().filter_map(find_code).collect::<Vec<_>>())
+        }
+        StoredColumn::Numbers(numbers) if has_only_integers(column) => {
+            let (base, step) = get_base_and_step(numbers);
+            let find_code = |key: &Value| match key {
+                Value::Integer(integer) => (*integer as u64).wrapping_sub(base).checked_div(step),
+                _ => None,
+            };
+            (numbers.get_keys(), keys.iter().map(find_code).collect::<Option<_>>()?)
+        }
+        _ => return None,
+    };
+    let mut candidates = stored_codes.match_remainders(span, codes.into_iter());
+    rows.restrict_bitmap(&mut candidates);
+    Some(candidates)
 }
 
 /// Retains the rows for which `is_retained(index, label)` is true, without a branch on its result.

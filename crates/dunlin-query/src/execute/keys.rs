@@ -3,12 +3,15 @@
 //! Keys get dense ids. Rows are counted or split by their stored codes, and only then is each code that occurs
 //! converted and looked up: once per row group, or once per segment while its dictionary stays the same.
 
+use std::ops::Range;
+
 use dunlin_core::{Result, convert_from_milliseconds, convert_to_milliseconds, is_step_interrupted};
+use dunlin_segment::Bitmap;
 use hashbrown::HashTable;
 
 use super::dates::list_bucket_runs;
 use super::group::{GroupReader, StoredColumn, ValueColumn, gather_floats};
-use super::key_selection::KeySelection;
+use super::key_selection::{KeySelection, find_candidate_rows};
 use super::partition::Partition;
 use super::rows::Rows;
 use super::term_counter::TermCounter;
@@ -27,6 +30,11 @@ pub(crate) const EXCLUDED: u32 = u32::MAX - 2;
 
 /// A key may be rounded in a time zone, or matched with a regular expression.
 const WORK_PER_KEY: usize = 64;
+
+/// Sorting one row by its key costs about as much as scanning the codes of this many, with the children's passes.
+const SCANNED_ROWS_PER_SORTED_ROW: u32 = 48;
+/// The search for frequent keys ends after this many that were not worth their scan.
+const MAX_RARE_KEY_COUNT: u32 = 2;
 
 /// A power of two.
 const CACHED_INTERVAL_COUNT: usize = 1_024;
@@ -319,6 +327,53 @@ impl<'a> KeyReader<'a> {
             }
         }
         partition.visit_parts(self.table.keys.len(), visit)
+    }
+
+    /// Calls `visit(id, row count, rows)` for keys that have a large share of `rows`, each found by one vector scan, which
+    /// is cheaper than sorting its rows. Returns the remaining rows, or `None` if it has visited none.
+    pub fn split_frequent_keys(
+        &mut self,
+        rows: Rows,
+        mut visit: impl FnMut(u32, u32, Rows) -> Result<()>,
+    ) -> Result<Option<Bitmap>> {
+        self.prepare_code_maps();
+        let ([column], KeyTransform::Terms { .. }) = (&self.columns[..], &self.source.transform) else {
+            return Ok(None);
+        };
+        let (Some(codes), Some(Range { start, end })) = (column.get_dense_codes(), rows.get_span()) else {
+            return Ok(None);
+        };
+        // Each scan also costs a few passes over a bitmap of the whole row group.
+        let min_count = (end - start) / SCANNED_ROWS_PER_SORTED_ROW + codes.len() / 512 + 32;
+        let (mut remaining_count, mut rare_key_count) = (rows.count_rows(), 0);
+        if remaining_count < 4 * min_count {
+            return Ok(None);
+        }
+        let mut remaining = rows.to_bitmap(codes.len());
+        while rare_key_count < MAX_RARE_KEY_COUNT
+            && remaining_count >= min_count
+            && let Some(row) = (Rows::Masked { bitmap: &remaining, start, end }).find_first_row()
+        {
+            let code = codes.get(row);
+            let mut part = codes.match_range(row..end, code, code);
+            part.intersect_with(&remaining);
+            remaining.subtract(&part);
+            let row_count = part.count_ones();
+            (remaining_count, rare_key_count) =
+                (remaining_count - row_count, rare_key_count + u32::from(row_count < min_count));
+            match self.table.intern_row_code(self.source, column, &mut self.code_maps[0].ids, code as u32) {
+                EXCLUDED => {}
+                id => visit(id, row_count, Rows::from_bitmap(&part, start..end, row_count))?,
+            }
+        }
+        Ok(Some(remaining))
+    }
+
+    /// A superset of those of `rows` that have one of `keys`. `None` if finding it would save nothing, or if one of the
+    /// other rows might have no key.
+    pub fn find_candidate_rows(&self, keys: &[Value], rows: Rows) -> Option<Bitmap> {
+        let [column] = &self.columns[..] else { return None };
+        (!self.source.transform.can_exclude()).then(|| find_candidate_rows(column, keys, rows))?
     }
 
     /// As [`Self::split_rows`] with rows, but may skip keys whose path hash is not in `selected_hashes`. Returns the

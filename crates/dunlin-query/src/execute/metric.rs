@@ -5,7 +5,9 @@ use dunlin_segment::Bitmap;
 
 use super::group::{GroupReader, StoredColumn, ValueColumn, gather_floats, visit_value_indexes};
 use super::rows::Rows;
-use super::value_hashes::{CodeHashes, MISSING_HASH, gather_integers, has_unshared_integers, hash_integers};
+use super::value_hashes::{
+    CodeHashes, MISSING_HASH, gather_row_integers, has_unshared_integers, hash_integers,
+};
 use crate::Value;
 use crate::conversion::Conversion;
 use crate::partial::{DistinctCollector, PartialAggregation, PartialStats, QuantileSketch, RankCounts};
@@ -256,6 +258,12 @@ impl<'a> MetricReader<'a> {
         let Self { codes, hashes, .. } = self;
         self.code_hashes.resize_with(self.columns.len(), CodeHashes::default);
         for (column, code_hashes) in self.columns.iter().zip(&mut self.code_hashes) {
+            if has_unshared_integers(column) {
+                gather_row_integers(column, rows, [&mut self.indexes, codes], hashes);
+                hash_integers(hashes);
+                collector.add_hashes(hashes);
+                continue;
+            }
             codes.clear();
             if column.get_value_index().is_none_or(|index| index.is_dense()) {
                 column.gather_codes(rows, &mut self.indexes, codes);
@@ -265,17 +273,10 @@ impl<'a> MetricReader<'a> {
             if column.has_shared_codes() {
                 deduplicate_codes(codes, column.code_count as usize, &mut self.seen_codes);
             }
-            for block in codes.chunks(BLOCK_ROW_COUNT as usize) {
-                if has_unshared_integers(column) {
-                    gather_integers(column, block, hashes);
-                    hash_integers(hashes);
-                } else {
-                    hashes.clear();
-                    hashes.extend(block.iter().map(|&code| code_hashes.get_hash(column, code)));
-                    hashes.retain(|&hash| hash != MISSING_HASH);
-                }
-                collector.add_hashes(hashes);
-            }
+            hashes.clear();
+            code_hashes.append_hashes(column, codes, hashes);
+            hashes.retain(|&hash| hash != MISSING_HASH);
+            collector.add_hashes(hashes);
         }
     }
 }

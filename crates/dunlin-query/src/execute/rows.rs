@@ -54,6 +54,30 @@ impl<'a> Rows<'a> {
         }
     }
 
+    /// A range that has all the rows, unless they are a list.
+    pub fn get_span(self) -> Option<Range<u32>> {
+        match self {
+            Self::Range { start, end } | Self::Masked { start, end, .. } => Some(start..end),
+            Self::List(_) => None,
+        }
+    }
+
+    /// The rows of `bitmap`, which are a subset of these.
+    pub fn replace_mask(self, bitmap: &Bitmap) -> Rows<'_> {
+        let Range { start, end } = self.get_span().unwrap_or(0..bitmap.len());
+        Rows::Masked { bitmap, start, end }
+    }
+
+    /// Removes all other rows from `bitmap`.
+    pub fn restrict_bitmap(self, bitmap: &mut Bitmap) {
+        match self {
+            Self::Range { .. } => {}
+            Self::Masked { bitmap: mask, .. } => bitmap.intersect_with(mask),
+            Self::List(_) => bitmap.intersect_with(&self.to_bitmap(bitmap.len())),
+        }
+        self.get_span().into_iter().for_each(|span| bitmap.retain_range(span));
+    }
+
     pub fn find_first_row(self) -> Option<u32> {
         self.visit_until(SortOrder::Ascending, ControlFlow::Break).break_value()
     }

@@ -7,11 +7,13 @@
 use std::sync::Arc;
 
 use dunlin_core::is_step_interrupted;
+use dunlin_segment::StringColumn;
 
 use super::group::{StoredColumn, ValueColumn};
 use super::rows::Rows;
-use super::value_hashes::{gather_integers, has_only_integers, has_unshared_integers};
+use super::value_hashes::{gather_row_integers, has_only_integers, has_unshared_integers};
 use crate::Value;
+use crate::conversion::Conversion;
 use crate::partial::{IntegerCounts, PartialAggregation, PartialStats, TermCounts, TermRun};
 use crate::plan::aggregation::KeySource;
 
@@ -65,22 +67,30 @@ impl<'a> TermCounter<'a> {
         add_metrics: impl FnOnce(&[u32], &mut [PartialStats]),
     ) {
         if has_unshared_integers(column) {
-            self.codes.clear();
-            column.gather_codes(rows, &mut self.row_buffer, &mut self.codes);
-            let row_count = self.codes.len();
-            if column.get_value_index().is_some_and(|index| !index.is_dense()) {
-                self.codes.retain(|&code| code < column.code_count);
-            }
-            gather_integers(column, &self.codes, &mut self.integer_buffer);
+            gather_row_integers(
+                column,
+                rows,
+                [&mut self.row_buffer, &mut self.codes],
+                &mut self.integer_buffer,
+            );
+            let missing_count = (rows.count_rows() as usize).saturating_sub(self.integer_buffer.len());
             if source.transform.can_exclude() {
                 self.integer_buffer
                     .retain(|&bits| source.transform.includes_term(&Value::Integer(bits as i64)));
             }
-            self.integer_buffer.iter().for_each(|&bits| self.integers.add_count(bits as i64, 1));
-            if let (Some(key), missing_count @ 1..) = (&source.missing, row_count - self.codes.len()) {
-                self.other_buckets.push((key.clone(), missing_count as u32, Vec::new()));
-            }
-            return;
+            self.integers.add_keys(&self.integer_buffer);
+            return self.add_missing_rows(source, missing_count as u32, &[]);
+        }
+        if let StoredColumn::Strings(strings) = &column.stored
+            && self.metric_count == 0
+            && strings.get_ordinals().is_none()
+        {
+            self.codes.clear();
+            column.gather_codes(rows, &mut self.row_buffer, &mut self.codes);
+            let codes = self.codes.iter().filter(|&&code| code < column.code_count);
+            let entries: Vec<_> = codes.map(|&code| (code, 1)).collect();
+            self.add_missing_rows(source, (self.codes.len() - entries.len()) as u32, &[]);
+            return self.add_text_counts(source, (strings, column.conversion), &entries);
         }
         let dictionary = column.get_dictionary_bytes();
         let has_same_codes = self.column.as_ref().is_some_and(|previous| {
@@ -116,52 +126,93 @@ impl<'a> TermCounter<'a> {
         add_metrics(&self.codes, &mut self.stats);
     }
 
+    fn add_missing_rows(&mut self, source: &KeySource, count: u32, stats: &[PartialStats]) {
+        if let (Some(key), 1..) = (&source.missing, count) {
+            self.other_buckets.push((key.clone(), count, stats.to_vec()));
+        }
+    }
+
+    /// Returns `value` if it is a string that has a bucket, and otherwise counts it.
+    fn add_unless_term<'b>(
+        &mut self,
+        source: &KeySource,
+        value: &'b Value,
+        count: u32,
+        stats: &[PartialStats],
+    ) -> Option<&'b [u8]> {
+        match value {
+            Value::Missing => self.add_missing_rows(source, count, stats),
+            Value::String(term) => return source.transform.includes_term(value).then_some(term.as_bytes()),
+            Value::Integer(key) if self.metric_count == 0 && source.transform.includes_term(value) => {
+                self.integers.add_count(*key, count.into())
+            }
+            _ => self.other_buckets.push((value.clone(), count, stats.to_vec())),
+        }
+        None
+    }
+
+    /// Without metrics, for a column that is not sorted. `entries` are pairs of an ordinal and a count.
+    fn add_text_counts(
+        &mut self,
+        source: &KeySource,
+        (strings, conversion): (&StringColumn, &Conversion),
+        entries: &[(u32, u32)],
+    ) {
+        let (mut value, can_exclude) = (Value::Missing, source.transform.can_exclude());
+        strings.count_texts(entries, |text, count| {
+            let mut term = Some(text);
+            if can_exclude || !conversion.keeps_string(text) {
+                conversion.convert_string(std::str::from_utf8(text).unwrap_or_default(), &mut value);
+                term = self.add_unless_term(source, &value, count, &[]);
+            }
+            term.into_iter().for_each(|term| self.terms.add_unsorted_term(term, count.into(), &[]));
+        });
+    }
+
     fn flush_counts(&mut self, source: &KeySource) {
         let Some(column) = &self.column.take() else { return };
         let strings = if let StoredColumn::Strings(strings) = &column.stored { Some(strings) } else { None };
-        let term_count = self.counts.iter().filter(|&&count| count > 0).count();
-        let mut run = TermRun::with_capacity(term_count, term_count * 16, self.metric_count);
-        let (mut buffer, mut value) = (Vec::new(), Value::Missing);
+        let (mut entries, mut entry_count) = (vec![(0, 0); self.counts.len()], 0);
+        for (code, count) in (0..).zip(self.counts.drain(..)) {
+            entries[entry_count] = (code, count);
+            entry_count += usize::from(count > 0);
+        }
+        entries.truncate(entry_count);
+        let is_unsorted = strings.is_some_and(|strings| !strings.is_sorted());
+        if let Some(strings) = strings.filter(|_| is_unsorted && self.metric_count == 0) {
+            let missing = entries.pop_if(|entry| entry.0 == column.code_count);
+            self.add_missing_rows(source, missing.map_or(0, |entry| entry.1), &[]);
+            return self.add_text_counts(source, (strings, column.conversion), &entries);
+        }
+        let mut run = TermRun::with_capacity(entry_count, entry_count * 24, self.metric_count);
+        let (mut buffer, mut value, mut all_stats) =
+            (Vec::new(), Value::Missing, std::mem::take(&mut self.stats));
         let can_exclude = source.transform.can_exclude();
-        for (code, count) in (0..).zip(self.counts.drain(..)).filter(|entry| entry.1 > 0) {
-            if is_step_interrupted(1) {
-                break;
-            }
-            let stats = self
-                .slots
-                .get(code as usize)
-                .map_or(&[][..], |&slot| &self.stats[slot as usize..][..self.metric_count]);
-            if code == column.code_count {
-                value = Value::Missing;
+        for (code, count) in entries.into_iter().take_while(|_| !is_step_interrupted(1)) {
+            let slot = self.slots.get(code as usize);
+            let stats = slot.map_or(&[][..], |&slot| &all_stats[slot as usize..][..self.metric_count]);
+            let term = if code == column.code_count {
+                self.add_unless_term(source, &Value::Missing, count, stats)
             } else if let Some(strings) = strings
                 && let term = strings.get_entry_bytes(code, &mut buffer)
                 && !can_exclude
                 && column.conversion.keeps_string(term)
             {
-                run.push_term(term, count.into(), stats);
-                continue;
+                Some(term)
             } else {
                 column.read_value(code, &mut buffer, &mut value);
-            }
-            match &value {
-                Value::Missing => {
-                    self.other_buckets.extend(source.missing.clone().map(|key| (key, count, stats.to_vec())))
-                }
-                Value::String(term) if source.transform.includes_term(&value) => {
-                    run.push_term(term.as_bytes(), count.into(), stats)
-                }
-                Value::String(_) => {}
-                Value::Integer(key) if self.metric_count == 0 && source.transform.includes_term(&value) => {
-                    self.integers.add_count(*key, count.into())
-                }
-                _ => self.other_buckets.push((value.clone(), count, stats.to_vec())),
+                self.add_unless_term(source, &value, count, stats)
+            };
+            match term {
+                Some(term) if is_unsorted => self.terms.add_unsorted_term(term, count.into(), stats),
+                Some(term) => run.push_term(term, count.into(), stats),
+                None => {}
             }
         }
-        self.stats.clear();
-        match strings {
-            Some(strings) if strings.is_sorted() => self.terms.add_run(Arc::new(run)),
-            Some(_) => self.terms.add_unsorted_terms(&run),
-            None => {}
+        all_stats.clear();
+        self.stats = all_stats;
+        if strings.is_some() && !is_unsorted {
+            self.terms.add_run(Arc::new(run));
         }
     }
 

@@ -1,9 +1,10 @@
 //! Computes [`Value::compute_hash`] for the values of a column: in bulk for integers, and otherwise once per code.
 
-use dunlin_segment::{Number, ValueType};
+use dunlin_segment::{Number, NumberColumn, ValueType};
 use multiversion::multiversion;
 
-use super::group::{StoredColumn, ValueColumn};
+use super::group::{StoredColumn, ValueColumn, gather_dense_codes};
+use super::rows::Rows;
 use crate::Value;
 use crate::conversion::Conversion;
 use crate::value::{hash_integer, hash_string};
@@ -33,11 +34,44 @@ pub(super) fn has_unshared_integers(column: &ValueColumn) -> bool {
 pub(super) fn gather_integers(column: &ValueColumn, codes: &[u32], output: &mut Vec<u64>) {
     output.clear();
     let StoredColumn::Numbers(numbers) = &column.stored else { return };
-    if let [Number::Integer(base), Number::Integer(next)] = [0, 1].map(|key| numbers.decode_key(key)) {
-        let (keys, step) = (numbers.get_keys(), next.wrapping_sub(base) as u64);
-        output.extend(
-            codes.iter().map(move |&code| keys.get(code).wrapping_mul(step).wrapping_add(base as u64)),
-        );
+    let (keys, (base, step)) = (numbers.get_keys(), get_base_and_step(numbers));
+    output.extend(codes.iter().map(move |&code| keys.get(code).wrapping_mul(step).wrapping_add(base)));
+}
+
+/// For a column that [`has_unshared_integers`]: replaces `output` with the bits of every value of `rows`.
+pub(super) fn gather_row_integers(
+    column: &ValueColumn,
+    rows: Rows,
+    [row_buffer, keys]: [&mut Vec<u32>; 2],
+    output: &mut Vec<u64>,
+) {
+    let StoredColumn::Numbers(numbers) = &column.stored else { return output.clear() };
+    keys.clear();
+    if !numbers.get_value_index().is_dense() {
+        column.visit_codes(rows, |_, code| keys.push(code));
+        return gather_integers(column, keys, output);
+    } else if numbers.get_max_key() > u32::MAX.into() {
+        return gather_integers(column, rows.list_rows(keys), output);
+    }
+    gather_dense_codes(numbers.get_keys(), rows, row_buffer, keys);
+    let (base, step) = get_base_and_step(numbers);
+    output.clear();
+    output.resize(keys.len(), 0);
+    decode_keys(keys, base, step, output);
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
+fn decode_keys(keys: &[u32], base: u64, step: u64, output: &mut [u64]) {
+    for (bits, &key) in output.iter_mut().zip(keys) {
+        *bits = u64::from(key).wrapping_mul(step).wrapping_add(base);
+    }
+}
+
+/// For an integer column: the bits of a value are `base + key * step`.
+pub(super) fn get_base_and_step(numbers: &NumberColumn) -> (u64, u64) {
+    match [0, 1].map(|key| numbers.decode_key(key)) {
+        [Number::Integer(base), Number::Integer(next)] => (base as u64, next.wrapping_sub(base) as u64),
+        _ => (0, 1),
     }
 }
 
@@ -70,6 +104,26 @@ impl CodeHashes {
             Some(&hash) if hash != UNKNOWN_HASH => hash,
             _ => self.compute_hash(column, code),
         }
+    }
+
+    /// Appends [`Self::get_hash`] of each of `codes`.
+    pub fn append_hashes(&mut self, column: &ValueColumn, codes: &[u32], output: &mut Vec<u64>) {
+        // Hashing a whole dictionary in order costs about as much as hashing a quarter of it on demand.
+        if let StoredColumn::Strings(strings) = &column.stored
+            && strings.is_sorted()
+            && self.hashes.is_empty()
+            && 4 * codes.len() >= column.code_count as usize
+        {
+            self.hashes.reserve(column.code_count as usize);
+            strings.visit_entries(|term| {
+                self.hashes.push(if column.conversion.keeps_string(term) {
+                    hash_string(term)
+                } else {
+                    UNKNOWN_HASH
+                })
+            });
+        }
+        output.extend(codes.iter().map(|&code| self.get_hash(column, code)));
     }
 
     #[inline(never)]

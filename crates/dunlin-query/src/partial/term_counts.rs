@@ -80,7 +80,7 @@ impl TermRun {
         }
     }
 
-    /// `term` is UTF-8. Unless terms are pushed in ascending order, only [`TermCounts::add_unsorted_terms`] takes them.
+    /// `term` is UTF-8. [`TermCounts::add_run`] needs the terms in ascending order.
     #[inline]
     pub fn push_term(&mut self, term: &[u8], count: u64, stats: &[PartialStats]) {
         self.push_entry(Entry { padded_term: term, length: term.len(), count, stats });
@@ -240,11 +240,10 @@ impl TermCounts {
         self.runs.is_empty() && self.table.is_none()
     }
 
-    /// The entries of `terms` are in any order, and may repeat.
-    pub fn add_unsorted_terms(&mut self, terms: &TermRun) {
-        if !terms.entries.is_empty() {
-            self.table.get_or_insert_default().add_terms(terms);
-        }
+    /// `term` is UTF-8. Terms are in any order, and may repeat.
+    #[inline]
+    pub fn add_unsorted_term(&mut self, term: &[u8], count: u64, stats: &[PartialStats]) {
+        self.table.get_or_insert_default().append_term(term, count, stats);
     }
 
     pub fn add_run(&mut self, mut run: Arc<TermRun>) {
@@ -274,10 +273,15 @@ impl TermCounts {
 
     pub fn merge(&mut self, other: &Self) {
         other.runs.iter().for_each(|run| self.add_run(run.clone()));
-        other.table.iter().for_each(|table| self.add_unsorted_terms(&table.terms));
+        if let Some(others) = &other.table {
+            let table = self.table.get_or_insert_default();
+            table.insert_terms(&others.terms);
+            table.insert_terms(&others.pending_terms);
+        }
         // Finalization would otherwise copy the table to add the runs.
         if let Some(table) = &mut self.table {
-            self.runs.drain(..).for_each(|run| table.add_terms(&run));
+            table.insert_pending_terms();
+            self.runs.drain(..).for_each(|run| table.insert_terms(&run));
         }
     }
 
@@ -301,10 +305,13 @@ impl TermCounts {
         let run = self.merge_runs(is_cancelled)?;
         Some(match self.table.as_deref() {
             None => visit(&run),
-            Some(table) if run.entries.is_empty() => visit(&table.terms),
+            Some(table) if run.entries.is_empty() && table.pending_terms.entries.is_empty() => {
+                visit(&table.terms)
+            }
             Some(table) => {
                 let mut table = table.clone();
-                table.add_terms(&run);
+                table.insert_pending_terms();
+                table.insert_terms(&run);
                 visit(&table.terms)
             }
         })
@@ -352,19 +359,17 @@ mod tests {
             let mut random = fastrand::Rng::with_seed(1);
             let (mut counts, mut expected) = (TermCounts::default(), BTreeMap::<String, u64>::new());
             for run_number in 0..200 {
-                let (mut unsorted, mut run_counts) = (TermRun::default(), BTreeMap::<String, u64>::new());
+                let (mut unsorted, mut run_counts) = (TermCounts::default(), BTreeMap::<String, u64>::new());
                 for _ in 0..random.usize(..if run_number % 2 == 0 { 60 } else { 600 }) {
                     // Common prefixes that end on either side of each block boundary.
                     let mut term = "a".repeat(random.usize(..50));
                     term.extend((0..random.usize(..3)).filter_map(|_| random.choice(['\0', 'b', 'é'])));
-                    unsorted.push_term(term.as_bytes(), 2, &[]);
+                    unsorted.add_unsorted_term(term.as_bytes(), 2, &[]);
                     *run_counts.entry(term.clone()).or_default() += 2;
                     *expected.entry(term).or_default() += 2;
                 }
                 if has_unsorted_terms && run_number % 3 == 0 {
-                    let mut part = TermCounts::default();
-                    part.add_unsorted_terms(&unsorted);
-                    counts.merge(&part);
+                    counts.merge(&unsorted);
                     counts = postcard::from_bytes(&postcard::to_allocvec(&counts).unwrap()).unwrap();
                 } else {
                     let mut run = TermRun::default();

@@ -38,6 +38,8 @@ pub(crate) struct AggregationPlan {
     pub parent_hashes: Option<Vec<u64>>,
     /// See [`TermsAggregation::selected_hashes`]. With `hashes_keys`, the others share the key `Value::Missing`.
     pub selected_hashes: Option<Vec<u64>>,
+    /// See [`TermsAggregation::selected_keys`].
+    pub selected_keys: Option<Vec<Value>>,
     /// See [`Aggregation::get_single_pass_key_limit`]. It applies only at the top level.
     pub single_pass_key_limit: Option<usize>,
     /// Each key extends the path hash for `children`.
@@ -53,6 +55,7 @@ impl AggregationPlan {
             children,
             parent_hashes: None,
             selected_hashes: None,
+            selected_keys: None,
             single_pass_key_limit: None,
             hashes_keys: false,
             joins_child_keys: false,
@@ -486,6 +489,7 @@ impl Compiler<'_> {
             Ok(AggregationPlan {
                 parent_hashes: terms.parent_hashes.clone(),
                 selected_hashes: terms.selected_hashes.clone(),
+                selected_keys: terms.selected_keys.clone(),
                 single_pass_key_limit: aggregation.get_single_pass_key_limit(),
                 ..plan
             })

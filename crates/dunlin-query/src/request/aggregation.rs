@@ -131,6 +131,8 @@ pub struct TermsAggregation {
     pub parent_hashes: Option<Vec<u64>>,
     /// The ascending path hashes of this level's own buckets, once selected. Other keys only add to `other_doc_count`.
     pub selected_hashes: Option<Vec<u64>>,
+    /// The distinct keys of `selected_hashes`, if they are few. They only speed up the search for their rows.
+    pub selected_keys: Option<Vec<crate::Value>>,
     /// The index and the count of hash partitions. Only the keys of that partition are collected.
     pub key_partition: Option<(u32, u32)>,
 }
@@ -150,6 +152,7 @@ impl TermsAggregation {
             max_doc_count: None,
             parent_hashes: None,
             selected_hashes: None,
+            selected_keys: None,
             key_partition: None,
         }
     }

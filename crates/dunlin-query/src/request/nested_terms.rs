@@ -15,6 +15,9 @@ pub(crate) const ROOT_PATH_HASH: u64 = 0;
 /// Past this, most of a single pass would build buckets that are not selected. See `journal/nested-terms.md`.
 pub(crate) const MAX_SINGLE_PASS_BYTES: usize = 512 << 10;
 
+/// Looking up more keys in each row group would cost about as much as hashing its dictionary.
+const MAX_LISTED_KEY_COUNT: usize = 128;
+
 pub(crate) fn extend_path_hash(path_hash: u64, key: &Value) -> u64 {
     extend_path_by_hash(path_hash, key.compute_hash())
 }
@@ -153,6 +156,7 @@ fn assign_parent_hashes(
             terms.parent_hashes = Some(list_hashes(parents));
         }
         let (is_level, mut selected) = (is_terms(aggregation), Vec::new());
+        let mut selected_keys = Vec::new();
         if level_count == 0 {
             if !is_level {
                 assign_parent_hashes(&mut aggregation.children, parents, 0);
@@ -171,6 +175,7 @@ fn assign_parent_hashes(
                     BucketKey::Composite(keys) if is_level => &keys[..],
                     _ => &[],
                 };
+                selected_keys.extend(keys);
                 selected.push((keys.iter().fold(path_hash, extend_path_hash), &bucket.children[..]));
             }
         }
@@ -178,6 +183,10 @@ fn assign_parent_hashes(
             && terms.can_select_keys()
         {
             terms.selected_hashes = Some(list_hashes(&selected));
+            selected_keys.sort_unstable();
+            selected_keys.dedup();
+            terms.selected_keys = (selected_keys.len() <= MAX_LISTED_KEY_COUNT)
+                .then(|| selected_keys.into_iter().cloned().collect());
         }
         assign_parent_hashes(&mut aggregation.children, &selected, level_count - usize::from(is_level));
     }

@@ -74,10 +74,14 @@ fn children_are_collected_only_for_selected_keys() {
         |rank| Value::String(format!("user{rank}")),
         |rank| Value::String(format!("the request of user {rank} has failed")),
     ];
-    for (seed, generate_key) in (0..).zip(generators) {
+    // Only a column in which every row has a value is scanned for the selected keys.
+    let cases =
+        [false, true].into_iter().flat_map(|is_dense| generators.map(|generator| (generator, is_dense)));
+    for (seed, (generate_key, is_dense)) in (0..).zip(cases) {
         let mut random = Rng::with_seed(seed);
         let generate_row = |_| {
-            let key = (random.u8(..10) > 0).then(|| generate_key((random.f64() * 15.0).exp2() as i64));
+            let key =
+                (is_dense || random.u8(..10) > 0).then(|| generate_key((random.f64() * 15.0).exp2() as i64));
             (key, random.i64(0..2_000) * 104_729)
         };
         let rows: Vec<_> = (0..30_000).map(generate_row).collect();
@@ -112,6 +116,34 @@ fn children_are_collected_only_for_selected_keys() {
         expected.iter_mut().for_each(|bucket| bucket.2 = None);
         let result = run_pass(&create_request(terms, None), &segments).unwrap();
         assert_eq!(summarize_buckets(&result), (expected, other_count), "seed {seed}");
+    }
+}
+
+#[test]
+fn frequent_keys_and_large_distinct_counts_agree_with_the_documents() {
+    let mut random = Rng::with_seed(1);
+    let generate_row = |_| ((random.f64() * 3.5).exp2() as i64, random.i64(0..1 << 24), random.u32(..2_500));
+    let rows: Vec<_> = (0..40_000).map(generate_row).collect();
+    let segments = build_segments(rows.iter().map(|(key, user, pod)| {
+        json!({"key": key, "name": format!("k{key}"), "user": user, "pod": format!("pod{pod}"),
+            "text": format!("the request of pod {pod} has {}", if pod % 2 == 0 { "failed" } else { "ended with 5" })})
+    }));
+    for (field, distinct_field) in [("key", "user"), ("name", "pod"), ("key", "text")] {
+        let terms = TermsAggregation { size: 20, ..TermsAggregation::new(create_source(field)) };
+        let result = run_pass(&create_request(terms, Some(distinct_field)), &segments).unwrap();
+        let (buckets, other_count) = summarize_buckets(&result);
+        assert_eq!((buckets.len(), other_count), (11, 0));
+        for (key, row_count, distinct_count) in buckets {
+            let has_key = |row: &&(i64, _, _)| {
+                [Value::Integer(row.0), Value::String(format!("k{}", row.0))].contains(&key)
+            };
+            let get_value = |row: &(_, i64, u32)| if distinct_field == "user" { row.1 } else { row.2.into() };
+            let values: Vec<_> = rows.iter().filter(has_key).map(get_value).collect();
+            let expected = BTreeSet::from_iter(&values).len() as f64;
+            let tolerance = if expected > 3_000.0 { 0.03 * expected } else { 0.0 };
+            assert_eq!(row_count, values.len() as u64, "{key:?}");
+            assert!((distinct_count.unwrap() - expected).abs() <= tolerance, "{key:?}, {distinct_field}");
+        }
     }
 }
 

@@ -184,6 +184,21 @@ impl<'a> StringColumn<'a> {
         buffer
     }
 
+    /// Calls `visit` with the bytes of every entry, in order.
+    #[inline]
+    pub fn visit_entries(&self, mut visit: impl FnMut(&[u8])) {
+        let mut buffer = Vec::new();
+        match &self.entries {
+            Entries::Plain(table) => (0..self.entry_count).for_each(|ordinal| visit(table.get(ordinal))),
+            _ => (0..self.entry_count).for_each(|ordinal| visit(self.get_entry_bytes(ordinal, &mut buffer))),
+        }
+    }
+
+    /// At least the length of the longest entry, if that is known without rebuilding any.
+    pub fn find_length_bound(&self) -> Option<u32> {
+        if let Entries::Plain(table) = &self.entries { Some(table.offsets.find_length_bound()) } else { None }
+    }
+
     /// The result borrows from the segment or from `buffer`.
     #[inline]
     pub fn get_entry<'b>(&'b self, ordinal: u32, buffer: &'b mut Vec<u8>) -> &'b str {
@@ -233,7 +248,7 @@ impl<'a> StringColumn<'a> {
     }
 
     /// For a column that `is_sorted()`: the ordinal of `text`.
-    fn find_sorted_entry(&self, text: &[u8], buffer: &mut Vec<u8>) -> Option<u32> {
+    pub fn find_sorted_entry(&self, text: &[u8], buffer: &mut Vec<u8>) -> Option<u32> {
         let guess = match &self.entries {
             Entries::Hex(hex) => Some(hex.estimate_ordinal(text)?),
             // The last entry is in the cache lines of the trailer. A binary search has a miss at every step.

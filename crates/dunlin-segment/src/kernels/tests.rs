@@ -35,7 +35,7 @@ fn range_kernels_agree_with_comparison() {
 #[test]
 fn set_kernels_agree_with_lookup() {
     let mut rng = fastrand::Rng::with_seed(2);
-    for set_length in [1, 2, 100, 256, 257, 1_024, 1_025, 65_536, 70_000].repeat(5) {
+    for set_length in [1, 2, 100, 256, 257, 1_024, 1_025, 4_096, 4_097, 65_536, 70_000].repeat(5) {
         let set = Bitmap::from_predicate(set_length, |_| rng.bool());
         let values: Vec<u64> = (0..rng.usize(1..2_000)).map(|_| rng.u64(..u64::from(set_length))).collect();
         let bytes = encode_values(&values, u64::from(set_length) - 1);
@@ -48,6 +48,31 @@ fn set_kernels_agree_with_lookup() {
             let mut words = Vec::new();
             x86::match_set(level, &array, &set, &mut words);
             assert_eq!(words, expected.as_words()[..words.len()], "{level:?}, set_length {set_length}");
+        }
+    }
+}
+
+#[test]
+fn remainder_kernels_agree_with_lookup() {
+    let mut rng = fastrand::Rng::with_seed(3);
+    for round in 0..80 {
+        let (max_value, set) =
+            (u64::MAX >> (round % 8 * 8), Bitmap::from_predicate(REMAINDER_COUNT, |_| rng.bool()));
+        let values: Vec<u64> = (0..rng.usize(1..2_000)).map(|_| rng.u64(..=max_value)).collect();
+        let bytes = encode_values(&values, max_value);
+        let array = PackedArray::new(&bytes, values.len() as u32, (bytes.len() / values.len()) as u8);
+        let expected = Bitmap::from_predicate(array.len(), |index| {
+            set.contains((values[index as usize] % 1_024) as u32)
+        });
+        assert_eq!(
+            array.match_remainders(0..array.len(), set.iter().map(|value| u64::from(value) + 2_048)),
+            expected
+        );
+        #[cfg(target_arch = "x86_64")]
+        for level in x86::list_supported_levels() {
+            let mut words = Vec::new();
+            x86::match_remainders(level, &array, &set, &mut words);
+            assert_eq!(words, expected.as_words()[..words.len()], "{level:?}, max_value {max_value}");
         }
     }
 }

@@ -71,12 +71,31 @@ pub(super) fn match_range(level: Level, array: &PackedArray<'_>, low: u64, high:
     }
 }
 
-pub(super) fn match_set(level: Level, array: &PackedArray<'_>, set: &Bitmap, words: &mut Vec<u64>) {
-    // The first 1,024 bits of the set.
-    let mut table = [0; 128];
+/// The first `BYTE_COUNT` bytes of `set`.
+fn create_table<const BYTE_COUNT: usize>(set: &Bitmap) -> [u8; BYTE_COUNT] {
+    let mut table = [0; BYTE_COUNT];
     for (bytes, word) in table.as_chunks_mut().0.iter_mut().zip(set.as_words()) {
         *bytes = word.to_le_bytes();
     }
+    table
+}
+
+pub(super) fn match_remainders(level: Level, array: &PackedArray<'_>, set: &Bitmap, words: &mut Vec<u64>) {
+    let (bytes, table) = (array.as_bytes(), create_table(set));
+    // SAFETY: `level` proves that the CPU has the features, and AVX-512 implies AVX2.
+    unsafe {
+        match (level.0, array.get_width()) {
+            (InstructionSet::Baseline, _) => {}
+            (_, 1) => match_u8_set_avx2(bytes, &table, words),
+            (InstructionSet::Avx512, 2) => match_u16_set_avx512(bytes, &table, words),
+            (InstructionSet::Avx512, width) => match_u32_remainders_avx512(bytes, width, &table, words),
+            _ => {}
+        }
+    }
+}
+
+pub(super) fn match_set(level: Level, array: &PackedArray<'_>, set: &Bitmap, words: &mut Vec<u64>) {
+    let table = create_table(set);
     let bytes = array.as_bytes();
     // SAFETY: `level` proves that the CPU has the features, and AVX-512 implies AVX2.
     unsafe {
@@ -84,6 +103,9 @@ pub(super) fn match_set(level: Level, array: &PackedArray<'_>, set: &Bitmap, wor
             (InstructionSet::Baseline, _) => {}
             (_, 1) => match_u8_set_avx2(bytes, &table, words),
             (InstructionSet::Avx512, 2) if set.len() <= 1024 => match_u16_set_avx512(bytes, &table, words),
+            (InstructionSet::Avx512, 2) if set.len() <= 4096 => {
+                match_u16_large_set_avx512(bytes, &create_table(set), words)
+            }
             (_, 2) => match_u16_set_avx2(bytes, set.as_words(), words),
             _ => {}
         }
@@ -198,6 +220,17 @@ fn load_u24_values_512(bytes: &[u8]) -> __m512i {
     // SAFETY: the mask selects the 48 bytes of the slice.
     let packed = unsafe { _mm512_maskz_loadu_epi8((1 << 48) - 1, bytes[..48].as_ptr().cast()) };
     _mm512_maskz_permutexvar_epi8(0x7777_7777_7777_7777, load_512(&SHUFFLE), packed)
+}
+
+/// Loads 8 values of `WIDTH` bytes, which is below 8, as 64-bit lanes.
+#[inline]
+#[target_feature(enable = "avx512bw,avx512vbmi")]
+fn load_u64_values_512<const WIDTH: usize>(bytes: &[u8]) -> __m512i {
+    let shuffle: [u8; 64] = std::array::from_fn(|index| (index / 8 * WIDTH + index % 8) as u8);
+    // SAFETY: the mask selects the `8 * WIDTH` bytes of the slice.
+    let packed =
+        unsafe { _mm512_maskz_loadu_epi8((1 << (8 * WIDTH)) - 1, bytes[..8 * WIDTH].as_ptr().cast()) };
+    _mm512_maskz_permutexvar_epi8(0x0101_0101_0101_0101 * ((1 << WIDTH) - 1), load_512(&shuffle), packed)
 }
 
 pub(super) fn compress_values(
@@ -323,6 +356,12 @@ fn match_range_avx512(bytes: &[u8], width: usize, low: u64, span: u64, words: &m
             _mm512_set1_epi32(span as i32),
         )
     };
+    let test_u64 = |values| {
+        _mm512_cmple_epu64_mask(
+            _mm512_sub_epi64(values, _mm512_set1_epi64(low as i64)),
+            _mm512_set1_epi64(span as i64),
+        )
+    };
     match width {
         1 => scan_blocks!(bytes, words, 1, 64, |vector| _mm512_cmple_epu8_mask(
             _mm512_sub_epi8(load_512(vector), _mm512_set1_epi8(low as i8)),
@@ -334,10 +373,10 @@ fn match_range_avx512(bytes: &[u8], width: usize, low: u64, span: u64, words: &m
         )),
         3 => scan_blocks!(bytes, words, 3, 16, |vector| test_u32(load_u24_values_512(vector))),
         4 => scan_blocks!(bytes, words, 4, 16, |vector| test_u32(load_512(vector))),
-        8 => scan_blocks!(bytes, words, 8, 8, |vector| _mm512_cmple_epu64_mask(
-            _mm512_sub_epi64(load_512(vector), _mm512_set1_epi64(low as i64)),
-            _mm512_set1_epi64(span as i64)
-        )),
+        5 => scan_blocks!(bytes, words, 5, 8, |vector| test_u64(load_u64_values_512::<5>(vector))),
+        6 => scan_blocks!(bytes, words, 6, 8, |vector| test_u64(load_u64_values_512::<6>(vector))),
+        7 => scan_blocks!(bytes, words, 7, 8, |vector| test_u64(load_u64_values_512::<7>(vector))),
+        8 => scan_blocks!(bytes, words, 8, 8, |vector| test_u64(load_512(vector))),
         _ => {}
     }
 }
@@ -396,6 +435,36 @@ fn match_u16_set_avx512(bytes: &[u8], table: &[u8; 128], words: &mut Vec<u64>) {
         let bits = _mm512_sllv_epi16(_mm512_set1_epi16(1), _mm512_and_si512(values, _mm512_set1_epi16(15)));
         _mm512_test_epi16_mask(set_words, bits)
     });
+}
+
+#[target_feature(enable = "avx512bw,avx512vbmi")]
+fn match_u16_large_set_avx512(bytes: &[u8], table: &[u8; 512], words: &mut Vec<u64>) {
+    let tables: [_; 8] = std::array::from_fn(|index| load_512(&table[64 * index..]));
+    scan_blocks!(bytes, words, 2, 32, |vector| {
+        let values = load_512(vector);
+        let indexes = _mm512_srli_epi16::<4>(values);
+        let look_up =
+            |index: usize| _mm512_permutex2var_epi16(tables[2 * index], indexes, tables[2 * index + 1]);
+        let test_bit = |bit| _mm512_test_epi16_mask(values, _mm512_set1_epi16(bit));
+        let low_words = _mm512_mask_blend_epi16(test_bit(1024), look_up(0), look_up(1));
+        let high_words = _mm512_mask_blend_epi16(test_bit(1024), look_up(2), look_up(3));
+        let bits = _mm512_sllv_epi16(_mm512_set1_epi16(1), _mm512_and_si512(values, _mm512_set1_epi16(15)));
+        _mm512_test_epi16_mask(_mm512_mask_blend_epi16(test_bit(2048), low_words, high_words), bits)
+    });
+}
+
+#[target_feature(enable = "avx512bw,avx512vbmi")]
+fn match_u32_remainders_avx512(bytes: &[u8], width: usize, table: &[u8; 128], words: &mut Vec<u64>) {
+    let (low_table, high_table) = (load_512(table), load_512(&table[64..]));
+    let test_values = |values| {
+        let set_words = _mm512_permutex2var_epi32(low_table, _mm512_srli_epi32::<5>(values), high_table);
+        _mm512_test_epi32_mask(_mm512_rorv_epi32(set_words, values), _mm512_set1_epi32(1))
+    };
+    match width {
+        3 => scan_blocks!(bytes, words, 3, 16, |vector| test_values(load_u24_values_512(vector))),
+        4 => scan_blocks!(bytes, words, 4, 16, |vector| test_values(load_512(vector))),
+        _ => {}
+    }
 }
 
 #[target_feature(enable = "avx2")]
