@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dunlin_cluster::UnitKey;
-use dunlin_core::{HashMap, MonotonicTime, SegmentId};
+use dunlin_core::{ChunkRange, HashMap, MonotonicTime, SegmentId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -40,10 +40,20 @@ pub(crate) struct SearchedSegment {
 pub(crate) struct HomeSegment {
     pub task: SegmentTask,
     pub demand: Demand,
-    /// When its latest load began.
-    pub load_time: Option<MonotonicTime>,
+    pub load: HomeLoad,
+}
+
+#[derive(Default)]
+pub(crate) struct HomeLoad {
+    /// When the latest load began.
+    pub start_time: Option<MonotonicTime>,
+    /// Whether that load was for the disk tier.
+    pub is_for_disk: bool,
     /// Whether a load has ended, or the caches have no room for one.
     pub is_settled: bool,
+    pub chunks: Vec<ChunkRange>,
+    /// When `chunks` were last marked as used.
+    pub renewal_time: MonotonicTime,
 }
 
 #[derive(Default)]

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cluster::{Member, ReplicaState, UnitKey};
-use dunlin_core::{HashMap, MonotonicTime, Timestamp};
+use dunlin_core::{ChunkRange, HashMap, MonotonicTime, Timestamp};
 use dunlin_protocol::{SegmentLocation, declare_rpc};
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -29,6 +29,7 @@ use crate::placement::Placement;
 use crate::reading::SegmentJob;
 use crate::units::mix_hashes;
 
+const MINUTE: Timestamp = 60_000_000_000;
 const MAX_SEGMENT_COUNT: usize = 30_000;
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// A root reports a segment to the same searchers at most this often.
@@ -37,15 +38,19 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(20);
 const HOME_RETENTION: Duration = Duration::from_secs(180);
 /// One search is no evidence of another. It suffices for an aged segment, since the next would wait for the store.
 const MIN_SEARCH_COUNT: u32 = 2;
-/// An owner's cache holds about an hour, so it may lack a large segment that ended longer ago than this.
-const MIN_AGED_SEGMENT_AGE: Timestamp = RECENT_SPAN / 2;
-/// A miss of an aged segment waits for the store, which takes this many times as long as the owner.
-const AGED_DEMAND_FACTOR: f32 = 16.0;
+/// An owner's cache holds about an hour, small segments first. So it may lack a large one that is older than this.
+const MIN_AGED_SEGMENT_AGE: Timestamp = 25 * MINUTE;
+/// The older a segment is, the likelier a miss waits for the store. Its demand counts double for each such age.
+const DEMAND_DOUBLING_AGE: Timestamp = 8 * MINUTE;
+/// The chunks of an aged segment count as used at this interval, since searches read most of them rarely.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(4);
 /// A loaded segment keeps its share of the cache unless another has this many times its demand.
 const LOADED_DEMAND_FACTOR: f32 = 4.0;
-/// A smaller segment is read from its owner, and not before `MIN_SMALL_SEGMENT_AGE`, since most are soon merged away.
+/// A smaller segment is not loaded before `MIN_SMALL_SEGMENT_AGE`, since most are soon merged away.
 const MIN_LARGE_SEGMENT_BYTES: u64 = 1 << 20;
-const MIN_SMALL_SEGMENT_AGE: Timestamp = 60_000_000_000;
+const MIN_SMALL_SEGMENT_AGE: Timestamp = MINUTE;
+/// A smaller segment is read from its owner.
+const MIN_STORE_READ_BYTES: u64 = 128 << 10;
 /// One read of the store.
 const BATCH_BYTES: u64 = 3 << 20;
 /// About 120 MB/s at the store's latency.
@@ -73,16 +78,20 @@ declare_rpc!(347, HomeSegmentsRequest => Reply<WarmRequest>);
 
 struct DueSegment {
     task: SegmentTask,
-    /// An aged segment is written to disk too, since other bytes may evict it from memory.
-    is_on_disk: bool,
     /// It does not fit in the share of the memory tier.
-    is_disk_only: bool,
+    is_for_disk: bool,
+}
+
+/// The age of a large segment, and 0 for a small one. A full owner evicts in descending order of this.
+fn compute_eviction_age(task: &SegmentTask, wall_time: Timestamp) -> Timestamp {
+    match task.entry.summary.byte_count {
+        ..MIN_LARGE_SEGMENT_BYTES => 0,
+        _ => wall_time.saturating_sub(task.entry.summary.time_range.end).clamp(0, RECENT_SPAN),
+    }
 }
 
 fn is_aged(task: &SegmentTask, wall_time: Timestamp) -> bool {
-    let summary = &task.entry.summary;
-    summary.byte_count >= MIN_LARGE_SEGMENT_BYTES
-        && wall_time.saturating_sub(summary.time_range.end) >= MIN_AGED_SEGMENT_AGE
+    compute_eviction_age(task, wall_time) >= MIN_AGED_SEGMENT_AGE
 }
 
 impl SearcherNode {
@@ -128,11 +137,10 @@ impl SearcherNode {
         let (now, mut home) = (self.environment.get_monotonic_time(), self.demands.home.lock());
         for (task, value) in request.segments {
             let previous = home.remove(&task.entry.summary.id);
-            let (demand, load_time, is_settled) =
-                previous.map(|old| (old.demand, old.load_time, old.is_settled)).unwrap_or_default();
+            let (demand, load) = previous.map(|old| (old.demand, old.load)).unwrap_or_default();
             let demand = Demand { value: demand.get_value(now).max(value), update_time: now };
             if home.len() < MAX_SEGMENT_COUNT {
-                home.insert(task.entry.summary.id, HomeSegment { task, demand, load_time, is_settled });
+                home.insert(task.entry.summary.id, HomeSegment { task, demand, load });
             }
         }
         self.demands.report_received.notify_one();
@@ -157,7 +165,7 @@ impl SearcherNode {
         while !pending.is_empty() {
             self.environment.sleep(MIN_BATCH_DURATION).await;
             let home = self.demands.home.lock();
-            pending.retain(|id| home.get(id).is_some_and(|segment| !segment.is_settled));
+            pending.retain(|id| home.get(id).is_some_and(|segment| !segment.load.is_settled));
         }
     }
 
@@ -221,9 +229,10 @@ impl SearcherNode {
         });
         let wall_time = self.environment.get_wall_time();
         let compute_priority = |segment: &HomeSegment| {
+            let age = compute_eviction_age(&segment.task, wall_time);
             segment.demand.get_value(now)
-                * segment.load_time.map_or(1.0, |_| LOADED_DEMAND_FACTOR)
-                * if is_aged(&segment.task, wall_time) { AGED_DEMAND_FACTOR } else { 1.0 }
+                * segment.load.start_time.map_or(1.0, |_| LOADED_DEMAND_FACTOR)
+                * (age as f32 / DEMAND_DOUBLING_AGE as f32).exp2()
         };
         let mut segments: Vec<_> =
             home.values_mut().map(|segment| (compute_priority(segment), segment)).collect();
@@ -238,14 +247,22 @@ impl SearcherNode {
                 let remainder = free_bytes.checked_sub(segment.task.entry.summary.byte_count);
                 remainder.map(|remainder| *free_bytes = remainder).is_some()
             };
-            let is_disk_only = !take_bytes(&mut memory_bytes);
-            let is_on_disk =
-                (is_disk_only || is_aged(&segment.task, wall_time)) && take_bytes(&mut disk_bytes);
-            if is_disk_only && !is_on_disk {
-                segment.is_settled = true;
-            } else if segment.load_time.is_none_or(|time| segment.demand.update_time - time >= DEMAND_WINDOW)
+            let is_for_disk = !take_bytes(&mut memory_bytes);
+            let (has_room, load) = (!is_for_disk || take_bytes(&mut disk_bytes), &mut segment.load);
+            if !has_room {
+                load.is_settled = true;
+            } else if load.start_time.is_none_or(|time| segment.demand.update_time - time >= DEMAND_WINDOW)
+                || is_for_disk && !load.is_for_disk
             {
-                due_segments.push(DueSegment { task: segment.task.clone(), is_on_disk, is_disk_only });
+                due_segments.push(DueSegment { task: segment.task.clone(), is_for_disk });
+            } else if !is_for_disk
+                && now - load.renewal_time >= RENEWAL_INTERVAL
+                && is_aged(&segment.task, wall_time)
+            {
+                load.renewal_time = now;
+                load.chunks
+                    .iter()
+                    .for_each(|chunk| _ = cache.get_from_memory(segment.task.entry.summary.id, *chunk));
             }
         }
         due_segments.reverse();
@@ -260,9 +277,9 @@ impl SearcherNode {
         loop {
             let wait_for_report = async move {
                 self.environment.sleep_until(plan_time + ROUND_INTERVAL).await;
-                // Without a report, the plan still removes expired segments.
+                // Without a report, the plan still renews segments and removes expired ones.
                 let report = self.demands.report_received.notified();
-                self.environment.run_with_timeout(REPORT_INTERVAL, report).await;
+                self.environment.run_with_timeout(RENEWAL_INTERVAL, report).await;
             };
             tokio::select! {
                 biased;
@@ -276,30 +293,33 @@ impl SearcherNode {
             {
                 let (id, pending_kib) = (due.task.entry.summary.id, &pending_kib);
                 if let Some(segment) = self.demands.home.lock().get_mut(&id) {
-                    segment.load_time = Some(self.environment.get_monotonic_time());
+                    segment.load.start_time = Some(self.environment.get_monotonic_time());
+                    segment.load.is_for_disk = due.is_for_disk;
                 }
                 loads.push(async move {
-                    self.warm_segment(due, pending_kib).await;
-                    self.demands.home.lock().entry(id).and_modify(|segment| segment.is_settled = true);
+                    let chunks = self.warm_segment(due, pending_kib).await.unwrap_or_default();
+                    if let Some(HomeSegment { load, .. }) = self.demands.home.lock().get_mut(&id) {
+                        (load.chunks, load.is_settled) = (chunks, true);
+                    }
                 });
             }
         }
     }
 
-    /// A chunk that fails is loaded by the next search that needs it.
-    async fn warm_segment(&self, due: DueSegment, pending_kib: &Semaphore) -> Option<()> {
-        let DueSegment { task, is_on_disk, is_disk_only } = due;
+    /// Returns the chunks of the segment. One that fails is loaded by the next search that needs it.
+    async fn warm_segment(&self, due: DueSegment, pending_kib: &Semaphore) -> Option<Vec<ChunkRange>> {
+        let DueSegment { task, is_for_disk } = due;
         let (loader, summary) = (&self.reads.loader, &task.entry.summary);
         let source = SegmentJob::new(0, &task, self.environment.get_wall_time()).source;
         let source = SegmentSource { is_in_large_scan: true, ..source };
         let store_access = match summary.byte_count {
-            ..MIN_LARGE_SEGMENT_BYTES => StoreAccess::Allowed,
+            ..MIN_STORE_READ_BYTES => StoreAccess::Allowed,
             _ => StoreAccess::Preferred,
         };
         let wait_for_capacity = async || {
             while self.scheduler.get_queue_delay() > MAX_QUEUE_DELAY
                 || loader.is_store_saturated(&source)
-                || is_disk_only && loader.cache.is_disk_backlogged()
+                || is_for_disk && loader.cache.is_disk_backlogged()
             {
                 self.environment.sleep(self.environment.apply_jitter(MIN_BATCH_DURATION)).await;
             }
@@ -307,10 +327,11 @@ impl SearcherNode {
         wait_for_capacity().await;
         let footer = loader.load_chunks(&[ChunkRead::new(source, summary.footer)], FillCause::Warming).await;
         let reader = dunlin_segment::SegmentReader::open(summary, footer.into_iter().next()?.ok()?).ok()?;
-        let reads: Vec<_> = (reader.list_chunks().into_iter())
+        let chunks = reader.list_chunks();
+        let reads: Vec<_> = (chunks.iter().copied())
             .filter(|chunk| {
                 !loader.cache.is_on_disk(summary.id, *chunk)
-                    && (is_on_disk || loader.cache.get_from_memory(summary.id, *chunk).is_none())
+                    && (is_for_disk || loader.cache.get_from_memory(summary.id, *chunk).is_none())
             })
             .map(|chunk| ChunkRead { store_access, ..ChunkRead::new(source, chunk) })
             .collect();
@@ -322,14 +343,11 @@ impl SearcherNode {
             let load = async {
                 for (read, result) in batch.iter().zip(loader.load_chunks(batch, FillCause::Warming).await) {
                     match result {
-                        Ok(bytes) if is_disk_only || is_on_disk && !loader.cache.is_disk_backlogged() => {
-                            loader.cache.insert_on_disk(summary.id, read.chunk.offset, bytes);
+                        Ok(bytes) if is_for_disk => {
+                            _ = loader.cache.insert_on_disk(summary.id, read.chunk.offset, bytes)
                         }
-                        _ => {}
-                    }
-                    // Counts as a hit, which protects the chunk from early eviction.
-                    if !is_disk_only {
-                        loader.cache.get_from_memory(summary.id, read.chunk);
+                        // Counts as a hit, which protects the chunk from early eviction.
+                        _ => _ = loader.cache.get_from_memory(summary.id, read.chunk),
                     }
                 }
             };
@@ -340,6 +358,6 @@ impl SearcherNode {
             batches.push(load_batch(batch));
         }
         join_all(batches).await;
-        Some(())
+        Some(chunks)
     }
 }
