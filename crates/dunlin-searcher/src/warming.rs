@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cluster::{Member, ReplicaState, UnitKey};
-use dunlin_core::{ChunkRange, HashMap, MonotonicTime, Timestamp};
+use dunlin_core::{ChunkRange, HashMap, MonotonicTime, SegmentId, Timestamp};
 use dunlin_protocol::{SegmentLocation, declare_rpc};
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -74,7 +74,13 @@ pub(crate) struct HomeSegmentsRequest {
     pub unit: UnitKey,
 }
 
-declare_rpc!(347, HomeSegmentsRequest => Reply<WarmRequest>);
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HomeSegments {
+    request: WarmRequest,
+    loaded_aged_ids: Vec<SegmentId>,
+}
+
+declare_rpc!(347, HomeSegmentsRequest => Reply<HomeSegments>);
 
 struct DueSegment {
     task: SegmentTask,
@@ -146,21 +152,31 @@ impl SearcherNode {
         self.demands.report_received.notify_one();
     }
 
-    pub(crate) fn list_home_segments(&self, unit: UnitKey) -> WarmRequest {
-        let (now, home) = (self.environment.get_monotonic_time(), self.demands.home.lock());
+    pub(crate) fn list_home_segments(&self, unit: UnitKey) -> HomeSegments {
+        let (now, wall_time) = (self.environment.get_monotonic_time(), self.environment.get_wall_time());
+        let home = self.demands.home.lock();
         let segments = home.values().filter(|segment| segment.task.placement.unit == unit);
-        WarmRequest {
-            segments: segments.map(|segment| (segment.task.clone(), segment.demand.get_value(now))).collect(),
+        let loaded = segments
+            .clone()
+            .filter(|segment| !segment.load.chunks.is_empty() && is_aged(&segment.task, wall_time));
+        HomeSegments {
+            loaded_aged_ids: loaded.map(|segment| segment.task.entry.summary.id).collect(),
+            request: WarmRequest {
+                segments: segments
+                    .map(|segment| (segment.task.clone(), segment.demand.get_value(now)))
+                    .collect(),
+            },
         }
     }
 
-    /// On a new replica of `unit`: starts to load the segments that `sibling` is the home of, and waits for the aged ones.
+    /// On a new replica of `unit`: starts to load the segments that `sibling` is the home of, and waits for the aged ones
+    /// that it has.
     pub(crate) async fn take_over_home_segments(&self, unit: UnitKey, sibling: &Arc<Member>) {
-        let Ok(request) = self.peers.call_peer(sibling, &HomeSegmentsRequest { unit }).await else { return };
-        let wall_time = self.environment.get_wall_time();
-        let aged_tasks =
-            request.segments.iter().map(|(task, _)| task).filter(|task| is_aged(task, wall_time));
-        let mut pending: Vec<_> = aged_tasks.map(|task| task.entry.summary.id).collect();
+        let Ok(HomeSegments { request, loaded_aged_ids: mut pending }) =
+            self.peers.call_peer(sibling, &HomeSegmentsRequest { unit }).await
+        else {
+            return;
+        };
         self.serve_warm_request(request);
         while !pending.is_empty() {
             self.environment.sleep(MIN_BATCH_DURATION).await;

@@ -27,7 +27,7 @@ const MIN_MOVE_GAIN: f32 = 0.1;
 const MAX_TARGET_PRESSURE_RATIO: f32 = 0.8;
 /// One replica may start to leave a searcher in each plan, which makes it send the working set. While its working sets
 /// exceed the limit, further ones may, up to this many bytes.
-const MAX_MOVED_BYTES_PER_CORE: f32 = 150e6;
+const MAX_MOVED_BYTES_PER_CORE: f32 = 300e6;
 /// Scale-in stops the newest searchers first, and a rolling update the oldest. So those that joined at the same time as
 /// one that drains count as having this much more pressure.
 const MAX_DRAIN_PENALTY: f32 = 1.0;
