@@ -73,6 +73,7 @@ pub(crate) struct SegmentJob {
     pub time_range: TimeRange,
     pub source: SegmentSource,
     pub was_sent_to_owner: bool,
+    pub was_offloaded: bool,
     reader: Option<Arc<SegmentReader>>,
     pinned: HashMap<ChunkRange, Bytes>,
     /// Empty unless the job waits for a round.
@@ -100,6 +101,7 @@ impl SegmentJob {
             time_range: summary.time_range,
             source,
             was_sent_to_owner: false,
+            was_offloaded: false,
             reader: None,
             pinned,
             missing,

@@ -104,7 +104,7 @@ impl Execution<'_> {
         Ok(blocked)
     }
 
-    /// On a home: runs each task in its entry of `time_ranges`.
+    /// Runs each task in its entry of `time_ranges`.
     pub(super) async fn run_offloaded_jobs(
         &self,
         time_ranges: &[TimeRange],
@@ -120,7 +120,7 @@ impl Execution<'_> {
         let wall_time = self.node.environment.get_wall_time();
         let create_job = |(task_index, (task, time_range)): (_, (_, &TimeRange))| {
             let mut job = SegmentJob::new(task_index, task, wall_time);
-            job.time_range = *time_range;
+            (job.time_range, job.was_offloaded) = (*time_range, true);
             job
         };
         let jobs = self.tasks.iter().zip(time_ranges).enumerate().map(create_job).collect();
@@ -129,6 +129,7 @@ impl Execution<'_> {
 
     fn may_offload(&self, job: &SegmentJob) -> bool {
         job.source.placement.fetch_unit.is_some()
+            && !job.was_offloaded
             && job.is_recent()
             && self.request.kind == RequestKind::Search
     }
@@ -202,12 +203,14 @@ impl Execution<'_> {
         // The jobs of one task are sent or ruled out together.
         jobs.retain(|job| task_indexes.binary_search(&job.task_index).is_ok());
         request.time_ranges = jobs.iter().map(|job| job.time_range).collect();
-        request.tasks.iter_mut().for_each(SegmentTask::move_to_home);
+        // Here the tasks keep their placement, so that the home remains a source of their chunks.
+        let mut home_request = request.clone();
+        home_request.tasks.iter_mut().for_each(SegmentTask::move_to_home);
         let node = self.node;
         node.metrics.offloaded_segments.inc_by(task_indexes.len() as u64);
         let (candidates, send_time) =
             ([home, node.local_member.clone()], node.environment.get_monotonic_time());
-        let attempt = |member| node.call_or_serve(member, &request, node.run_leaf_request(&request));
+        let attempt = |member| node.call_or_serve(member, &home_request, node.run_leaf_request(&request));
         let response = node.peers.run_hedged(&candidates, Hedging::IfLate, attempt).await;
         node.peers.probe_if_silent(&candidates[0], send_time);
         self.merge_leaf_response(&task_indexes, response.map_err(AttemptError::into_error)).map(drop)
