@@ -53,6 +53,34 @@ The last row's rise was not traced. A new searcher may already be loading when i
 With 21 M lines on 5 cores, one run each, the p99 was 63 ms before, 47 ms with the first three changes and 71 ms with all. That size never showed the problem, and its tail was mostly CPU contention, so the gain of each
 change by itself is unknown. Its counts are usable: the plateau's bytes from owners fell from 1,471 to 1,021 and 547 per line, and the last change left no dropped insert.
 
+## Aged segments
+
+The slowest searches still had one or two waits of about 290 ms, and nearly all covered a whole hour. A temporary log of every store read and every warming load showed why.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A full owner evicts its oldest large segments first. | With 86 bytes per line and a disk cache for 75, it lacked large segments from an age of 28 minutes on. | A large segment's demand doubles for each 8 minutes of age. From 25 minutes on, one search of any kind reports it. |
+| Warmed chunks were evicted, since searches read few of them. | Segments that a home loaded in second 3 were read from the store there in seconds 20 to 50. | A home marks the chunks of aged segments as used every 4 s. It warms only the memory that searched columns and derived data leave. |
+| Homes ignored their disk caches. | From the code | What does not fit in memory goes to up to 60% of the disk cache, and homes serve chunks from there. |
+| A moved home served with only the chunks that searches had lately read. | From the code | It first loads the aged segments that the old home has. Twice as many bytes may move in each plan. |
+| A busy home's timeout of 15 ms sent the read on to the store. | From the code | The next source is asked too, and the home's answer still counts. |
+| Warming small segments used the owner's rate for urgent reads. | Searches of five minutes of small indexes waited 200 to 400 ms in the first 10 s. | Segments of 128 KiB or more come from the store. |
+
+`dunlin-bench surge --profile local --time-scale 0.25 --line-rate 13200 --preload-lines 49920000 --indexer-count 1 --searcher-count 1 --surge-searcher-count 3 --search-rate 20`: a fifth of the data, on 8 cores of a busy machine.
+There is one run of each, in this order and without LTO. Changes to filters and wide searches came in between.
+
+| p99, ms | Offloading only | Aged first, from 32 minutes; disk; moves | And the home's hedge, and spare memory | And renewals, graded age, small segments |
+|---|--:|--:|--:|--:|
+| **Searches up to 1 h** | **187** | **131** | **175** | **65** |
+| Worst 10 s window | 649 | 582 | 624 | 463 |
+| Id look-ups | 317 | 305 | 299 | 55 |
+| Drill-down steps | 582 | 357 | 262 | 132 |
+| Logged slow searches of one index on the plateau, count | 36 | 17 | 21 | 1 |
+
+The wrong guess was that loading the right segments first would suffice. The middle columns gained little, because those segments were also the first to be evicted.
+
+Not built: asking the owner which segments it lacks, since age predicts that without a message; and evicting the largest indexes first on the owner, since those are also the most searched.
+
 ## What remains
 
 - The plateau's slow searches now mostly use CPU: single searches of 0.3 to 2.2 s on one core, and those that queue behind them.
