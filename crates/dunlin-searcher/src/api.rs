@@ -133,6 +133,7 @@ pub struct SearcherStatus {
     pub result_cache_hit_count: u64,
     pub executed_segment_count: u64,
     pub offloaded_segment_count: u64,
+    pub executed_run_count: u64,
     pub bytes_from_peers: u64,
     pub bytes_from_owners: u64,
     pub bytes_from_store: u64,

@@ -1,8 +1,9 @@
-//! Holds the in-memory indexes of segments within a memory limit. See `journal/column-indexes.md`.
+//! Holds the in-memory indexes of segments and runs within a memory limit. See `journal/column-indexes.md`.
 //!
 //! Invariant: a full cache refuses builds. It evicts only idle segments, and those of a tenant that holds more than
 //! the builder would. So a working set that does not fit is never rebuilt in a cycle.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -13,6 +14,7 @@ use dunlin_segment::{IndexAccess, IndexBudget, SegmentIndexes};
 use parking_lot::RwLock;
 
 use crate::SearcherConfig;
+use crate::runs::Run;
 
 /// A smaller segment is scanned about as fast as its indexes are opened.
 const MIN_INDEXED_ROWS: u32 = 1_024;
@@ -21,10 +23,17 @@ const SEGMENT_OVERHEAD_BYTES: usize = 1_024;
 /// The working set forgets a chunk that no search reads for 5 minutes, and a new replica would then not load it. So
 /// the chunks of an indexed segment are renewed at this interval.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
+/// A fuller cache builds no postings or projections, so that new segments and runs can still index their values.
+const MAX_OPTIONAL_PERCENT: u64 = 85;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 
+/// The id of a segment or of a run's first member, and whether it is the latter.
+type EntryKey = (SegmentId, bool);
+
+/// The indexes of a segment, or with `run` those of a run.
 struct IndexedSegment {
-    id: SegmentId,
+    id: EntryKey,
+    run: Option<Run>,
     /// The first one to search the segment. It is charged for all of its indexes.
     tenant: u64,
     /// `State::interval_number` at the last search.
@@ -32,16 +41,40 @@ struct IndexedSegment {
     indexes: SegmentIndexes,
 }
 
+#[derive(Clone)]
+pub(crate) struct IndexedRun(Arc<IndexedSegment>);
+
+impl IndexedRun {
+    pub(crate) fn get_run(&self) -> &Run {
+        self.0.run.as_ref().expect("insert_run sets the run")
+    }
+}
+
+impl PartialEq for IndexedRun {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum BuildMode {
+    Immediate,
+    /// An index that is due is not built. [`IndexHandle::has_deferred_build`] reports it.
+    Deferred,
+}
+
 #[derive(Default)]
 struct TenantUsage {
     byte_count: usize,
     /// The lowest id of a shard is its oldest segment.
-    segment_bytes: BTreeMap<SegmentId, usize>,
+    segment_bytes: BTreeMap<EntryKey, usize>,
 }
 
 #[derive(Default)]
 struct State {
-    segments: HashMap<SegmentId, Arc<IndexedSegment>>,
+    segments: HashMap<EntryKey, Arc<IndexedSegment>>,
+    /// For each member of a run in `segments`, the run and the member's position.
+    memberships: HashMap<SegmentId, (IndexedRun, usize)>,
     tenants: BTreeMap<u64, TenantUsage>,
     byte_count: usize,
     interval_number: u64,
@@ -49,8 +82,12 @@ struct State {
 }
 
 impl State {
-    fn remove_segment(&mut self, id: SegmentId) -> Option<()> {
-        let tenant = self.segments.remove(&id)?.tenant;
+    fn remove_segment(&mut self, id: EntryKey) -> Option<()> {
+        let segment = self.segments.remove(&id)?;
+        for member in segment.run.iter().flat_map(|run| &run.members) {
+            self.memberships.remove(&member.id);
+        }
+        let tenant = segment.tenant;
         let usage = self.tenants.get_mut(&tenant)?;
         let byte_count = usage.segment_bytes.remove(&id)?;
         usage.byte_count -= byte_count;
@@ -96,6 +133,8 @@ pub(crate) struct ColumnIndexCache {
 pub(crate) struct IndexHandle<'a> {
     cache: &'a ColumnIndexCache,
     segment: Arc<IndexedSegment>,
+    build_mode: BuildMode,
+    has_deferred_build: Cell<bool>,
 }
 
 impl ColumnIndexCache {
@@ -110,21 +149,28 @@ impl ColumnIndexCache {
     }
 
     /// `None` if the segment is too small, or the cache is full.
-    pub(crate) fn open_segment(&self, id: SegmentId, row_count: u32, tenant: u64) -> Option<IndexHandle<'_>> {
+    pub(crate) fn open_segment(
+        &self,
+        id: SegmentId,
+        row_count: u32,
+        tenant: u64,
+        build_mode: BuildMode,
+    ) -> Option<IndexHandle<'_>> {
         if self.capacity_bytes == 0 || row_count < MIN_INDEXED_ROWS && !self.builds_eagerly {
             return None;
         }
+        let id = (id, false);
         let find_segment = |state: &State| {
             let segment = state.segments.get(&id)?.clone();
             segment.last_interval_number.store(state.interval_number, Ordering::Relaxed);
-            Some(IndexHandle { cache: self, segment })
+            Some(IndexHandle { cache: self, segment, build_mode, has_deferred_build: Cell::new(false) })
         };
         if let Some(handle) = find_segment(&self.state.read()) {
             return Some(handle);
         }
         let state = &mut *self.state.write();
         let (last_interval_number, indexes) = Default::default();
-        let segment = IndexedSegment { id, tenant, last_interval_number, indexes };
+        let segment = IndexedSegment { id, run: None, tenant, last_interval_number, indexes };
         if !state.segments.contains_key(&id)
             && state.reserve_bytes(&segment, SEGMENT_OVERHEAD_BYTES, self.capacity_bytes)
         {
@@ -133,8 +179,57 @@ impl ColumnIndexCache {
         find_segment(state)
     }
 
+    pub(crate) fn open_run(&self, run: &IndexedRun, build_mode: BuildMode) -> IndexHandle<'_> {
+        IndexHandle { cache: self, segment: run.0.clone(), build_mode, has_deferred_build: Cell::new(false) }
+    }
+
+    /// Calls `visit` with each item of `segments`, its segment's run and its position there. Marks those runs as searched.
+    pub(crate) fn visit_runs<Item>(
+        &self,
+        segments: impl Iterator<Item = (SegmentId, Item)>,
+        mut visit: impl FnMut(Item, Option<(&IndexedRun, usize)>),
+    ) {
+        let state = self.state.read();
+        for (id, item) in segments {
+            let membership = state.memberships.get(&id).map(|(run, position)| (run, *position));
+            if let Some((run, _)) = membership {
+                run.0.last_interval_number.store(state.interval_number, Ordering::Relaxed);
+            }
+            visit(item, membership);
+        }
+    }
+
+    /// Does nothing if a member is in a run already, or if the cache is full.
+    pub(crate) fn insert_run(&self, run: Run, tenant: u64) {
+        let state = &mut *self.state.write();
+        let byte_count = SEGMENT_OVERHEAD_BYTES + 2 * size_of_val(&run.members[..]);
+        if run.members.iter().any(|member| state.memberships.contains_key(&member.id)) {
+            return;
+        }
+        let (id, last_interval_number) = ((run.members[0].id, true), state.interval_number.into());
+        let segment =
+            IndexedSegment { id, run: Some(run), tenant, last_interval_number, indexes: Default::default() };
+        if state.reserve_bytes(&segment, byte_count, self.capacity_bytes) {
+            let indexed = IndexedRun(Arc::new(segment));
+            for (position, member) in indexed.get_run().members.iter().enumerate() {
+                state.memberships.insert(member.id, (indexed.clone(), position));
+            }
+            state.segments.insert(id, indexed.0);
+        }
+    }
+
+    /// Removes the segment's own indexes, and keeps its run.
+    pub(crate) fn remove_indexes(&self, id: SegmentId) {
+        self.state.write().remove_segment((id, false));
+    }
+
+    /// Removes the segment's indexes and its run.
     pub(crate) fn remove_segment(&self, id: SegmentId) {
-        self.state.write().remove_segment(id);
+        let state = &mut *self.state.write();
+        state.remove_segment((id, false));
+        if let Some(run_id) = state.memberships.get(&id).map(|(run, _)| run.0.id) {
+            state.remove_segment(run_id);
+        }
     }
 
     /// Once per `RENEWAL_INTERVAL`, removes the idle segments and returns those that were searched in it.
@@ -146,7 +241,10 @@ impl ColumnIndexCache {
         let (mut searched_ids, mut idle_ids) = (Vec::new(), Vec::new());
         for segment in state.segments.values() {
             match (state.interval_number - segment.last_interval_number.load(Ordering::Relaxed)) as u32 {
-                0 => searched_ids.push(segment.id),
+                0 => match &segment.run {
+                    Some(run) => searched_ids.extend(run.members.iter().map(|member| member.id)),
+                    None => searched_ids.push(segment.id.0),
+                },
                 interval_count if RENEWAL_INTERVAL * interval_count >= IDLE_TIMEOUT => {
                     idle_ids.push(segment.id)
                 }
@@ -160,6 +258,10 @@ impl ColumnIndexCache {
 }
 
 impl IndexHandle<'_> {
+    pub(crate) fn has_deferred_build(&self) -> bool {
+        self.has_deferred_build.get()
+    }
+
     pub(crate) fn get_access(&self) -> IndexAccess<'_> {
         IndexAccess {
             indexes: &self.segment.indexes,
@@ -170,6 +272,16 @@ impl IndexHandle<'_> {
 }
 
 impl IndexBudget for IndexHandle<'_> {
+    fn request_build(&self, is_optional: bool) -> bool {
+        if is_optional
+            && self.cache.count_bytes() > self.cache.capacity_bytes as u64 / 100 * MAX_OPTIONAL_PERCENT
+        {
+            return false;
+        }
+        self.has_deferred_build.set(self.build_mode == BuildMode::Deferred);
+        self.build_mode == BuildMode::Immediate
+    }
+
     fn reserve_bytes(&self, byte_count: usize) -> bool {
         let mut state = self.cache.state.write();
         state.contains_segment(&self.segment)
@@ -205,8 +317,12 @@ mod tests {
     /// Tries to fill a 64th of the cache for each of `numbers`, and returns the number of successes.
     fn reserve_segments(cache: &ColumnIndexCache, tenant: u64, numbers: std::ops::Range<u64>) -> usize {
         let reserve_segment = |&number: &u64| {
-            let handle =
-                cache.open_segment(SegmentId { number, ..SegmentId::default() }, MIN_INDEXED_ROWS, tenant);
+            let handle = cache.open_segment(
+                SegmentId { number, ..SegmentId::default() },
+                MIN_INDEXED_ROWS,
+                tenant,
+                BuildMode::Immediate,
+            );
             let is_reserved = handle.is_some_and(|handle| handle.reserve_bytes(15 << 10));
             assert!(cache.count_bytes() <= CAPACITY_BYTES);
             is_reserved
@@ -229,13 +345,13 @@ mod tests {
         let (cache, id) = (create_cache(), SegmentId::default());
         reserve_segments(&cache, 1, 0..10);
         for interval_count in 1..=31 {
-            cache.open_segment(id, MIN_INDEXED_ROWS, 1);
+            cache.open_segment(id, MIN_INDEXED_ROWS, 1, BuildMode::Immediate);
             let searched_ids =
                 cache.expire_segments(MonotonicTime::default() + RENEWAL_INTERVAL * interval_count);
             assert_eq!(searched_ids.len(), if interval_count == 1 { 10 } else { 1 });
         }
         assert_eq!(cache.count_bytes(), 16 << 10);
-        let handle = cache.open_segment(id, MIN_INDEXED_ROWS, 1).unwrap();
+        let handle = cache.open_segment(id, MIN_INDEXED_ROWS, 1, BuildMode::Immediate).unwrap();
         cache.remove_segment(id);
         handle.release_bytes(100);
         assert!(!handle.reserve_bytes(1));

@@ -12,7 +12,7 @@ pub(crate) const RECENT_SPAN: Timestamp = 65 * 60 * 1_000_000_000;
 /// never a right answer.
 #[derive(Clone, Debug)]
 pub struct SearcherConfig {
-    /// The budget of per-segment results. 0 also turns off the merging of identical concurrent work.
+    /// The budget of results: a quarter for cells, and the rest by segment. 0 also turns off the merging of identical concurrent work.
     pub result_cache_bytes: u64,
     /// The budget of parsed segment footers.
     pub reader_cache_bytes: u64,
@@ -27,6 +27,10 @@ pub struct SearcherConfig {
     /// Builds each of them at its first use, on segments of any size. Tests turn it on to exercise them; it wastes
     /// builds on searches that never recur. See `journal/column-indexes.md`.
     pub builds_indexes_eagerly: bool,
+    /// A smaller segment joins no run. Indexers merge no recent segment of the default size again.
+    pub min_run_segment_bytes: u64,
+    /// More segments make fewer runs, but leave more of the newest ones outside a run. See `journal/runs.md`.
+    pub max_run_segment_count: usize,
     /// What the caches above hold beyond this, together, is taken from the memory cache of segment bytes.
     pub derived_allowance_bytes: u64,
     /// The replicas of a shard unit with up to this many rows of the last hour also serve its fetches. A higher
@@ -95,6 +99,8 @@ impl Default for SearcherConfig {
             scheduler: SchedulerConfig::default(),
             probe_delay: Duration::from_millis(40),
             builds_indexes_eagerly: false,
+            min_run_segment_bytes: 4 << 20,
+            max_run_segment_count: 12,
             min_leased_check_rate: 1.0,
             view_lease: dunlin_core::limits::VIEW_LEASE,
             min_owner_fetch_bytes: 128 << 10,

@@ -9,6 +9,8 @@
 mod jobs;
 mod offload;
 mod old_rounds;
+mod run_indexes;
+mod runs;
 
 use std::hash::Hash;
 use std::sync::atomic::AtomicBool;
@@ -32,12 +34,13 @@ use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::column_indexes::BuildMode;
 use crate::fill::FillCause;
 use crate::load_meter::RequestCost;
 use crate::messages::{LeafRequest, LeafResponse, SegmentTask};
 use crate::node::{ResultCache, ResultKey, SearcherNode};
 use crate::read_path::{JobSet, RoundPlan, SegmentOperation};
-use crate::reading::{MAX_ROUND_BYTES, SegmentJob, SegmentReads};
+use crate::reading::{MAX_ROUND_BYTES, RunRole, SegmentJob, SegmentReads};
 use crate::routing::compute_routing_key;
 use crate::units::mix_hashes;
 
@@ -56,6 +59,22 @@ const MIN_PART_BITS: u32 = 33;
 
 fn get_delete_sequence(entry: &SegmentEntry) -> SequenceNumber {
     entry.deletes.as_ref().map(|deletes| deletes.sequence).unwrap_or_default()
+}
+
+fn decode_deletes(entry: &SegmentEntry) -> Result<Option<RoaringBitmap>> {
+    let decoded = entry.deletes.as_ref().map(|deletes| RoaringBitmap::deserialize_from(&deletes.rows[..]));
+    decoded
+        .transpose()
+        .map_err(|error| format_error!(Corrupt, "invalid deletes of segment {}: {error}", entry.summary.id))
+}
+
+fn create_result_key(
+    plan: &SearchPlan,
+    entry: &SegmentEntry,
+    time_range: TimeRange,
+    hit_mode: HitMode,
+) -> ResultKey {
+    (entry.summary.id, get_delete_sequence(entry), plan.get_cache_key(time_range, hit_mode))
 }
 
 /// The rows of `entry` in `time_range`, if they are evenly spread.
@@ -139,14 +158,11 @@ impl SegmentWork {
         max_duration: Option<Duration>,
     ) -> Result<Option<PartialResult>> {
         let entry = job.entry.clone();
-        let decode_rows = |rows: &[u8]| {
-            RoaringBitmap::deserialize_from(rows).map_err(|error| {
-                format_error!(Corrupt, "invalid deletes of segment {}: {error}", entry.summary.id)
-            })
-        };
-        let deletes = entry.deletes.as_ref().map(|deletes| decode_rows(&deletes.rows)).transpose()?;
+        let (summary, deletes) = (&entry.summary, decode_deletes(&entry)?);
+        let build_mode =
+            if job.run_role == RunRole::AwaitsIndexes { BuildMode::Deferred } else { BuildMode::Immediate };
         let indexes =
-            reads.column_indexes.open_segment(entry.summary.id, entry.summary.row_count, self.tenant);
+            reads.column_indexes.open_segment(summary.id, summary.row_count, self.tenant, build_mode);
         let context = SegmentContext {
             indexes: indexes.as_ref().map(|handle| handle.get_access()),
             summary: &entry.summary,
@@ -158,17 +174,18 @@ impl SegmentWork {
             read_strategy: self.read_strategy,
             limits: &self.limits,
         };
-        if let Some(result) = self.plan.search_summary(&context) {
-            return Ok(Some(result));
-        }
-        self.limits.run_step(StepOptions { max_duration, ..StepOptions::default() }, || {
-            reads.read_segment(
-                job,
-                FillCause::Search,
-                || self.plan.list_first_chunks(&entry.summary),
-                |reader, chunks| self.plan.search_segment(&context, reader, chunks),
-            )
-        })
+        let result = match self.plan.search_summary(&context) {
+            Some(result) => Some(result),
+            None => self.limits.run_step(StepOptions { max_duration, ..StepOptions::default() }, || {
+                reads.read_segment(
+                    job,
+                    FillCause::Search,
+                    || self.plan.list_first_chunks(&entry.summary),
+                    |reader, chunks| self.plan.search_segment(&context, reader, chunks),
+                )
+            })?,
+        };
+        Ok(result.map(|result| if job.run_role == RunRole::Counted { result.into_hits() } else { result }))
     }
 }
 
@@ -400,10 +417,12 @@ impl<'a> Execution<'a> {
     pub(crate) async fn run_tasks(&self, task_indexes: &[usize], slot: &mut InlineSlot<'_>) -> Result<()> {
         let node = self.node;
         let wall_time = node.environment.get_wall_time();
-        let mut jobs = Vec::with_capacity(task_indexes.len());
-        for &task_index in task_indexes {
+        let remaining = self.search_runs(task_indexes, slot).await?;
+        let mut jobs = Vec::with_capacity(remaining.len());
+        for (task_index, run_role) in remaining {
             let task = &self.tasks[task_index];
             let mut job = SegmentJob::new(task_index, task, wall_time);
+            job.run_role = run_role;
             if self.results.is_some() && self.request.kind == RequestKind::Search {
                 for start in list_split_times(&task.entry, self.plans[task.index as usize].get_time_range())
                     .into_iter()
@@ -425,9 +444,14 @@ impl<'a> Execution<'a> {
         let task = &self.tasks[job.task_index];
         let Some(hit_mode) = self.select_hit_mode(task) else { return Ok(None) };
         let (plan, entry) = (&self.plans[task.index as usize], &*task.entry);
-        let mut key = (entry.summary.id, get_delete_sequence(entry), 0);
+        if job.run_role == RunRole::Counted && hit_mode == HitMode::Skip {
+            return Ok(None);
+        }
+        let mut key = ResultKey::default();
         if let Some(results) = self.results {
-            key.2 = plan.get_cache_key(job.time_range, hit_mode);
+            key = create_result_key(plan, entry, job.time_range, hit_mode);
+            // A result with only hits has a key of its own.
+            key.2 ^= u128::from(job.run_role == RunRole::Counted);
             if let Some(result) = results.get(&key) {
                 return self.merge_cached_result(&result).map(|()| None);
             }

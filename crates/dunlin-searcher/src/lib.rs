@@ -16,6 +16,7 @@
 //! and the segments that owners announce (`prefetch`). `searcher` starts all of these, and `node` holds what they share.
 
 mod api;
+mod cells;
 mod client;
 mod column_indexes;
 mod compression;
@@ -49,6 +50,7 @@ mod replicas;
 mod root;
 mod routing;
 mod running;
+mod runs;
 mod scroll_calls;
 mod scroll_state;
 mod searcher;

@@ -14,6 +14,7 @@ use dunlin_views::ViewCache;
 use tokio::sync::Semaphore;
 
 use crate::SearcherConfig;
+use crate::cells::CellCache;
 use crate::demand::SegmentDemands;
 use crate::fan_out::FanOut;
 use crate::load_meter::LoadMeter;
@@ -40,6 +41,8 @@ pub(crate) struct SearcherNode {
     pub views: Arc<ViewCache>,
     pub reads: Arc<SegmentReads>,
     pub results: Option<ResultCache>,
+    /// Unused if `results` is `None`.
+    pub cells: CellCache,
     /// The hashes of recent searches for hits.
     pub seen_searches: BoundedCache<u64, ()>,
     /// How many searches on this root have seen each announced segment.

@@ -12,11 +12,13 @@ use bytes::Bytes;
 use dunlin_cache::ByteCache;
 use dunlin_cache::{BoundedCache, create_cache};
 use dunlin_core::{
-    ChunkRange, Error, ErrorKind, HashMap, HashSet, Result, SegmentId, TimeRange, Timestamp, format_error,
+    ChunkRange, Error, ErrorKind, HashMap, HashSet, Result, SegmentId, SegmentSummary, TimeRange, Timestamp,
+    format_error,
 };
 use dunlin_protocol::{SegmentEntry, SegmentLocation};
+use dunlin_query::PartialResult;
 use dunlin_scheduler::{Phase, Ticket};
-use dunlin_segment::{ChunkSource, ReadError, ReadResult, SegmentReader};
+use dunlin_segment::{ChunkSource, ReadError, ReadResult, SegmentReader, SegmentVisitor};
 use dunlin_store::layout::{format_data_key, parse_data_prefix};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use typed_arena::Arena;
@@ -63,6 +65,23 @@ pub(crate) fn record_store_failure(ticket: &Ticket, entry: &SegmentEntry, error:
     }
 }
 
+/// What a segment's run contributes to a search.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RunRole {
+    None,
+    /// The run lacks indexes for the search. The segment builds none of its own in their place.
+    AwaitsIndexes,
+    /// The run's result covers the segment's rows, so only its hits may be merged.
+    Counted,
+    HasNoMatch,
+}
+
+impl RunRole {
+    pub(crate) fn from_result(result: &PartialResult) -> Self {
+        if result.get_row_count() == 0 { Self::HasNoMatch } else { Self::Counted }
+    }
+}
+
 /// The state of one segment's read between rounds.
 #[derive(Clone)]
 pub(crate) struct SegmentJob {
@@ -74,6 +93,7 @@ pub(crate) struct SegmentJob {
     pub source: SegmentSource,
     pub was_sent_to_owner: bool,
     pub was_offloaded: bool,
+    pub run_role: RunRole,
     reader: Option<Arc<SegmentReader>>,
     pinned: HashMap<ChunkRange, Bytes>,
     /// Empty unless the job waits for a round.
@@ -102,6 +122,7 @@ impl SegmentJob {
             source,
             was_sent_to_owner: false,
             was_offloaded: false,
+            run_role: RunRole::None,
             reader: None,
             pinned,
             missing,
@@ -260,11 +281,37 @@ impl SegmentReads {
             else {
                 return Ok(None);
             };
-            let reader = Arc::new(SegmentReader::open(summary, footer)?);
-            self.readers.insert(summary.id, reader.clone());
-            job.reader = Some(reader);
+            job.reader = Some(self.parse_footer(summary, footer)?);
         }
         Ok(job.reader.clone())
+    }
+
+    fn parse_footer(&self, summary: &SegmentSummary, footer: Bytes) -> Result<Arc<SegmentReader>> {
+        let reader = Arc::new(SegmentReader::open(summary, footer)?);
+        self.readers.insert(summary.id, reader.clone());
+        Ok(reader)
+    }
+
+    /// Runs `visit` on the chunks in memory, outside any job.
+    pub(crate) fn read_from_memory(
+        &self,
+        summary: &SegmentSummary,
+        visit: &mut SegmentVisitor,
+    ) -> ReadResult<()> {
+        let (segment, cache) = (summary.id, &self.loader.cache);
+        let reader = match self.readers.get(&segment) {
+            Some(reader) => reader,
+            None => {
+                let footer = cache.get_from_memory(segment, summary.footer);
+                self.parse_footer(
+                    summary,
+                    footer.ok_or_else(|| ReadError::NeedChunks(vec![summary.footer]))?,
+                )?
+            }
+        };
+        let (pinned, borrowed, read_ranges) =
+            (&HashMap::default(), Arena::with_capacity(16), RefCell::default());
+        visit(&reader, &CachedChunks { segment, pinned, cache, borrowed, read_ranges })
     }
 
     /// Loads the missing chunks of the first of `jobs` that fit in `max_bytes`, together. The other jobs

@@ -15,6 +15,7 @@ use dunlin_scheduler::{Isolation, Scheduler};
 use dunlin_store::Store;
 use dunlin_views::ViewCache;
 
+use crate::cells::CellCache;
 use crate::fill::{ChunkLoader, FillRequest};
 use crate::load_meter::LoadMeter;
 use crate::messages::*;
@@ -123,9 +124,13 @@ impl SearcherNode {
         });
     }
 
+    fn count_result_bytes(&self) -> u64 {
+        self.results.as_ref().map_or(0, |results| results.weight()) + self.cells.get_byte_count()
+    }
+
     /// The memory of all caches of data that is derived from segments.
     fn count_derived_bytes(&self) -> u64 {
-        self.results.as_ref().map_or(0, |results| results.weight())
+        self.count_result_bytes()
             + self.views.count_set_bytes()
             + self.reads.count_reader_bytes()
             + self.reads.column_indexes.count_bytes()
@@ -142,10 +147,11 @@ impl SearcherNode {
             refused_count: self.metrics.refusals.get(),
             chunk_cache_memory_bytes: cache.memory_bytes,
             chunk_cache_disk_bytes: cache.disk_bytes,
-            result_cache_bytes: self.results.as_ref().map_or(0, |results| results.weight()),
+            result_cache_bytes: self.count_result_bytes(),
             result_cache_hit_count: self.metrics.result_cache_hits.get(),
             executed_segment_count: self.metrics.executed_segments.get(),
             offloaded_segment_count: self.metrics.offloaded_segments.get(),
+            executed_run_count: self.metrics.executed_runs.get(),
             bytes_from_peers: loader.metrics.peer_bytes.get(),
             bytes_from_owners: loader.metrics.owner_bytes.get(),
             bytes_from_store: loader.metrics.store_bytes.get(),
@@ -174,6 +180,7 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
         let indexed_segments =
             node.reads.column_indexes.expire_segments(node.environment.get_monotonic_time());
         node.reads.working_set.renew_segments(&indexed_segments);
+        node.metrics.index_bytes.set(node.reads.column_indexes.count_bytes() as i64);
         let excess_bytes = node.count_derived_bytes().saturating_sub(node.config.derived_allowance_bytes);
         node.reads.loader.cache.set_reserved_memory(excess_bytes);
         let status = node.get_status();
@@ -217,6 +224,7 @@ impl Searcher {
             Arc::new(Member::new(membership.get_node_id(), Role::Searcher, server.get_address().clone()));
         let peers = Peers::new(environment, membership, &config);
         let loader = ChunkLoader::new(peers.clone(), store, cache);
+        let cell_cache_bytes = config.result_cache_bytes / 4;
         let node = Arc::new(SearcherNode {
             environment: environment.clone(),
             local_member,
@@ -233,10 +241,11 @@ impl Searcher {
             ),
             reads: SegmentReads::new(loader, &config, environment.get_core_count()),
             results: (config.result_cache_bytes > 0).then(|| {
-                create_cache(config.result_cache_bytes, |result: &Arc<PartialResult>| {
+                create_cache(config.result_cache_bytes - cell_cache_bytes, |result: &Arc<PartialResult>| {
                     result.get_memory_size()
                 })
             }),
+            cells: CellCache::new(cell_cache_bytes),
             seen_searches: create_cache(4 << 20, |_| 0),
             prefetch_counts: create_cache(1 << 20, |_| 0),
             miss_counts: create_cache(1 << 20, |_| 0),

@@ -1,4 +1,4 @@
-//! In-memory indexes that span all row groups of a segment, built on demand. See `journal/column-indexes.md`.
+//! In-memory indexes that span all row groups of a segment or of a run, built on demand. See `journal/column-indexes.md`.
 //!
 //! Invariant: an index is a function of the segment's bytes only, so deletes and mappings never invalidate it. A
 //! build reads only chunks that are in memory, and never requests one.
@@ -8,6 +8,8 @@ mod hashed_postings;
 mod letter_pairs;
 mod postings;
 mod row_filter;
+mod run;
+mod source;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -20,7 +22,9 @@ use self::hashed_postings::HashedPostings;
 pub use self::letter_pairs::LetterPairs;
 use self::postings::CodePostings;
 pub use self::row_filter::RowFilter;
-use crate::{ChunkSource, ColumnId, ColumnInfo, PackedArray, ReadError, ReadResult, SegmentReader};
+pub use self::run::{RunLayout, RunSegments, SegmentVisitor};
+pub use self::source::{ColumnStatistics, IndexSource};
+use crate::{ColumnId, ColumnInfo, PackedArray, ReadError, ReadResult};
 
 /// A larger segment has no indexes: a build would hold too much temporary memory.
 pub const MAX_INDEXED_ROWS: u32 = 1 << 22;
@@ -28,12 +32,19 @@ pub const MAX_INDEXED_ROWS: u32 = 1 << 22;
 const RESERVED_BYTES_PER_ROW: usize = 5;
 /// Bounds the scan counters and indexes of one segment.
 const MAX_SLOT_COUNT: usize = 256;
+const PADDING_LENGTH: usize = 64;
 
 /// The memory limit of the indexes of one segment.
 pub trait IndexBudget {
     /// Returns false, having reserved nothing, if `byte_count` does not fit.
     fn reserve_bytes(&self, byte_count: usize) -> bool;
     fn release_bytes(&self, byte_count: usize);
+
+    /// Called when an index is worth its build. If this returns false, the next search asks again. An index `is_optional`
+    /// if it only speeds up the scan of another.
+    fn request_build(&self, _is_optional: bool) -> bool {
+        true
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -102,7 +113,7 @@ trait HeapSize {
 
 /// Owns the bytes of a [`PackedArray`].
 struct PackedCodes {
-    /// Has 64 codes of padding, so that a scan from any position covers whole words.
+    /// Has `PADDING_LENGTH` codes of padding, so that a scan from any position covers whole words.
     bytes: Vec<u8>,
     padded_length: u32,
     width: u8,
@@ -112,7 +123,7 @@ impl PackedCodes {
     fn new(codes: &[u32], code_count: u32) -> Self {
         let width =
             [1 << 8, 1 << 16].iter().position(|&limit| code_count <= limit).map_or(4, |index| index + 1);
-        let padded_length = codes.len() + 64;
+        let padded_length = codes.len() + PADDING_LENGTH;
         let mut bytes = Vec::with_capacity(padded_length * width);
         match width {
             1 => bytes.extend(codes.iter().map(|&code| code as u8)),
@@ -134,25 +145,25 @@ impl HeapSize for PackedCodes {
     }
 }
 
-/// One search's use of the indexes of one segment.
+/// One search's use of the indexes of one segment or run.
 pub struct IndexReader<'a> {
     pub access: IndexAccess<'a>,
-    /// It has at most [`MAX_INDEXED_ROWS`] rows.
-    pub segment: &'a SegmentReader,
-    pub chunks: &'a dyn ChunkSource,
+    pub source: IndexSource<'a>,
     /// The searched rows. Every [`RowFilter`] of this reader is a subset.
     pub rows: Range<u32>,
 }
 
 impl IndexReader<'_> {
     fn get_row_count(&self) -> u32 {
-        self.segment.get_summary().row_count
+        self.source.get_row_count()
     }
 
     /// The scanned rows at which `key` is built: between one scan and twice its cost, by a hash of the segment's id.
-    /// With one threshold, a single search would build the indexes of all its segments.
+    /// With one threshold, a single search would build the indexes of all its segments. No search waits for those of a run.
     fn compute_build_threshold(&self, key: IndexKey) -> u64 {
-        let (id, row_count) = (self.segment.get_summary().id, u64::from(self.get_row_count()));
+        let row_count = u64::from(self.get_row_count());
+        let IndexSource::Segment(segment, _) = self.source else { return row_count * key.get_build_cost() };
+        let id = segment.get_summary().id;
         let fraction = (id.number ^ u64::from(id.shard.0) << 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
         row_count + 1 + row_count * 2 * (key.get_build_cost() - 1) * fraction / 256
     }
@@ -179,7 +190,11 @@ impl IndexReader<'_> {
                 Slot::Unavailable => return Ok(None),
                 Slot::Counting { scanned_row_count } => {
                     *scanned_row_count += self.rows.len() as u64;
-                    if !builds_eagerly && *scanned_row_count < self.compute_build_threshold(key) {
+                    let is_due = builds_eagerly || *scanned_row_count >= self.compute_build_threshold(key);
+                    if !is_due
+                        || !budget
+                            .request_build(matches!(key, IndexKey::Postings(_) | IndexKey::Projection(..)))
+                    {
                         return Ok(None);
                     }
                 }
@@ -221,18 +236,20 @@ impl IndexReader<'_> {
     }
 
     /// The string `column` with a code for each distinct sequence of tokens, in which all tokens with a digit are equal.
-    pub fn find_words(&self, column: ColumnId) -> Result<Option<Arc<CodedColumn>>> {
-        self.find_index(IndexKey::Words(column), |slot| CodedColumn::from_words(self, column, slot))
+    pub fn find_words(&self, column: ColumnInfo) -> Result<Option<Arc<CodedColumn>>> {
+        self.find_index(IndexKey::Words(column.id), |slot| CodedColumn::from_words(self, column, slot))
     }
 
+    /// A run has none.
     pub fn find_letter_pairs(&self) -> Result<Option<Arc<LetterPairs>>> {
-        self.find_index(IndexKey::LetterPairs, |_| LetterPairs::build(self.segment, self.chunks))
+        let IndexSource::Segment(segment, chunks) = self.source else { return Ok(None) };
+        self.find_index(IndexKey::LetterPairs, |_| LetterPairs::build(segment, chunks))
     }
 
     /// The rows that have `value` in `column`, which has its type and may have any number of distinct values.
-    pub fn select_exact(&self, column: ColumnId, value: ExactValue) -> Result<Option<RowFilter>> {
+    pub fn select_exact(&self, column: ColumnInfo, value: ExactValue) -> Result<Option<RowFilter>> {
         let build = |_| HashedPostings::build(self, column);
-        let Some(postings) = self.find_index(IndexKey::HashedPostings(column), build)? else {
+        let Some(postings) = self.find_index(IndexKey::HashedPostings(column.id), build)? else {
             return Ok(None);
         };
         let rows = crate::MissingChunks::default().record(postings.find_rows(self, column, value))?;

@@ -52,8 +52,8 @@ pub use first_values::{
     parse_template_date, record_first_values,
 };
 pub use index::{
-    CodedColumn, ExactValue, IndexAccess, IndexBudget, IndexReader, LetterPairs, MAX_INDEXED_ROWS, RowFilter,
-    SegmentIndexes,
+    CodedColumn, ColumnStatistics, ExactValue, IndexAccess, IndexBudget, IndexReader, IndexSource,
+    LetterPairs, MAX_INDEXED_ROWS, RowFilter, RunLayout, RunSegments, SegmentIndexes, SegmentVisitor,
 };
 pub use packed::PackedArray;
 pub use raw_members::{decode_raw_key, list_first_raw_members, list_raw_members};

@@ -75,6 +75,8 @@ impl Settings {
             },
             searcher: SearcherConfig {
                 builds_indexes_eagerly: true,
+                min_run_segment_bytes: 0,
+                max_run_segment_count: 3,
                 view_lease: indexer.view_lease,
                 ..SearcherConfig::default()
             },
@@ -113,6 +115,8 @@ impl Settings {
         let searcher = SearcherConfig {
             builds_indexes_eagerly: true,
             min_set_index_count: if is_distributed { 2 } else { 64 },
+            min_run_segment_bytes: 0,
+            max_run_segment_count: 3,
             view_lease,
             result_cache_bytes: random.choose_value([0, 64 << 10, 8 << 20]),
             reader_cache_bytes: random.choose_value([16 << 10, 8 << 20]),

@@ -20,6 +20,7 @@ fn check_random_faults(seeds: Range<u64>) {
         "writes undecided",
         "rows checked",
         "metric leased_views",
+        "metric search_runs",
         "metric indexer_lease_invalidations",
         "catalog writes checked",
         "catalog cycles completed",

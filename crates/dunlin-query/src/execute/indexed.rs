@@ -1,4 +1,4 @@
-//! Evaluates a query on a segment's in-memory indexes, without opening its row groups.
+//! Evaluates a query on the in-memory indexes of a segment or a run, without opening row groups.
 //!
 //! Invariant: a clause that no index answers matches every row, and makes the filter inexact. An inexact filter is
 //! a superset of the matches, which the scan then tests.
@@ -11,11 +11,11 @@ use dunlin_core::{
 };
 use dunlin_date::Rounding;
 use dunlin_segment::{
-    Bitmap, ChunkSource, CodedColumn, ColumnInfo, ExactValue, IndexReader, MAX_INDEXED_ROWS, MissingChunks,
-    Number, ReadResult, RowFilter, SegmentReader, ValueType,
+    Bitmap, ChunkSource, CodedColumn, ColumnInfo, ExactValue, IndexAccess, IndexReader, IndexSource,
+    MAX_INDEXED_ROWS, MissingChunks, Number, ReadResult, RowFilter, RunLayout, RunSegments, SegmentReader,
+    ValueType,
 };
 
-use super::evaluate::visit_selected_fields;
 use super::leaf::is_outside;
 use super::{HitMode, SegmentContext};
 use crate::conversion::Conversion;
@@ -23,7 +23,7 @@ use crate::partial::{PartialAggregation, get_list_heap_size, normalize_counts};
 use crate::plan::aggregation::{AggregationPlan, DOC_COUNT_FIELD, Operation};
 use crate::plan::field::Source;
 use crate::plan::node::{BoolNode, BoundField, FieldSelector, Leaf, Node, SelectedFields, ValueRanges};
-use crate::{PartialResult, SearchPlan, Value};
+use crate::{PartialResult, RequestKind, SearchPlan, Value};
 
 /// A leaf with more values or ranges is scanned, since each costs a look-up and a union.
 const MAX_RANGE_COUNT: usize = 16;
@@ -81,8 +81,11 @@ impl FilterResolver<'_> {
                 }
             }
             (Node::Leaf(leaf), Source::Columns(path)) => {
-                for column in
-                    reader.segment.find_columns(path).filter(|column| leaf.reads_type(column.value_type))
+                for column in reader
+                    .source
+                    .find_columns(path)
+                    .into_iter()
+                    .filter(|column| leaf.reads_type(column.value_type))
                 {
                     let filter = self.resolve_leaf(leaf, column)?.unwrap_or_else(|| self.record_unresolved());
                     union = reader.unite_filters(union, filter)?;
@@ -97,17 +100,21 @@ impl FilterResolver<'_> {
         let (reader, mut union) = (self.reader, RowFilter::create_empty());
         let mut add_field = |resolver: &mut Self, field: BoundField, node: &Node| {
             union = reader.unite_filters(std::mem::take(&mut union), resolver.resolve_node(node, field)?)?;
-            Ok(())
+            Result::<()>::Ok(())
         };
-        if let SelectedFields::Pattern(pattern) = &selector.fields {
-            let letter_pairs = if selector.has_words() { reader.find_letter_pairs()? } else { None };
-            let paths = letter_pairs.map(|pairs| pattern.list_matching_paths(reader.segment, Some(&pairs)));
-            let Some(paths) = paths.filter(|paths| paths.len() <= MAX_PATTERN_PATH_COUNT) else {
-                return Ok(self.record_unresolved());
-            };
-            pattern.visit_fields(&paths, |field, node| add_field(self, field, node))?;
-        } else {
-            visit_selected_fields(selector, reader.segment, |field, node| add_field(self, field, node))?;
+        match (&selector.fields, reader.source) {
+            (SelectedFields::One { name, source, node }, _) => {
+                add_field(self, BoundField { name: (name, ""), source: source.borrow_path() }, node)?;
+            }
+            (SelectedFields::Pattern(pattern), IndexSource::Segment(segment, _)) => {
+                let letter_pairs = if selector.has_words() { reader.find_letter_pairs()? } else { None };
+                let paths = letter_pairs.map(|pairs| pattern.list_matching_paths(segment, Some(&pairs)));
+                let Some(paths) = paths.filter(|paths| paths.len() <= MAX_PATTERN_PATH_COUNT) else {
+                    return Ok(self.record_unresolved());
+                };
+                pattern.visit_fields(&paths, |field, node| add_field(self, field, node))?;
+            }
+            (SelectedFields::Pattern(_), IndexSource::Run(..)) => return Ok(self.record_unresolved()),
         }
         Ok(union)
     }
@@ -140,19 +147,15 @@ impl FilterResolver<'_> {
         Ok(filter)
     }
 
-    /// Whether `column` has over 4 bytes per row if it has strings, or else over 2, and no stored postings.
     fn has_many_values(&self, column: ColumnInfo) -> bool {
-        let group = self.reader.segment.get_group(0, self.reader.chunks);
-        group.has_many_codes(column.id)
-            && (column.value_type != ValueType::String
-                || group.count_column_bytes(column.id) > 4 * u64::from(group.get_row_count()))
+        self.reader.source.get_statistics(column).has_many_values
     }
 
     fn resolve_leaf(&self, leaf: &Leaf, column: ColumnInfo) -> Result<Option<RowFilter>> {
         let (reader, conversion) = (self.reader, leaf.get_conversion());
         Ok(match (leaf, column.value_type) {
             (Leaf::Keyword { text, .. }, ValueType::String) if self.has_many_values(column) => {
-                reader.select_exact(column.id, ExactValue::String(text))?
+                reader.select_exact(column, ExactValue::String(text))?
             }
             (Leaf::Keyword { text, .. }, ValueType::String) => {
                 reader.find_values(column)?.map(|values| values.select_string(text))
@@ -163,7 +166,7 @@ impl FilterResolver<'_> {
                 {
                     None
                 } else if let Some(encoded) = CodedColumn::encode_phrase(tokens.flatten()) {
-                    reader.find_words(column.id)?.map(|words| words.select_phrase(&encoded))
+                    reader.find_words(column)?.map(|words| words.select_phrase(&encoded))
                 } else {
                     self.test_strings(column, |text| phrase.has_occurrence(text))?
                 }
@@ -199,7 +202,7 @@ impl FilterResolver<'_> {
         column: ColumnInfo,
         mut predicate: impl FnMut(&str) -> bool,
     ) -> Result<Option<RowFilter>> {
-        if self.reader.segment.get_group(0, self.reader.chunks).has_many_codes(column.id) {
+        if self.reader.source.get_statistics(column).has_many_codes {
             return Ok(None);
         }
         let values = self.reader.find_values(column)?;
@@ -227,7 +230,7 @@ impl FilterResolver<'_> {
             {
                 return Ok(None);
             } else if compare_integer(integer).is_eq() {
-                let Some(rows) = self.reader.select_exact(column.id, ExactValue::Integer(integer))? else {
+                let Some(rows) = self.reader.select_exact(column, ExactValue::Integer(integer))? else {
                     return Ok(None);
                 };
                 union = self.reader.unite_filters(union, rows)?;
@@ -259,17 +262,36 @@ impl FilterResolver<'_> {
     }
 }
 
-/// The first row of each bucket of the searched rows, and the bucket's start in milliseconds.
+/// The first row of each bucket of the searched rows, and the bucket's start in milliseconds. A total alone has one row
+/// and no start.
+type Buckets = (Vec<u32>, Vec<i64>);
+
+fn list_run_buckets(
+    layout: &RunLayout,
+    rows: &Range<u32>,
+    start_millisecond: i64,
+    rounding: &Rounding,
+) -> Buckets {
+    let mut next_start = start_millisecond;
+    let find_bucket = || {
+        let (row, time) = layout.find_first_row(next_start).filter(|(row, _)| rows.contains(row))?;
+        next_start = rounding.next_bucket(time).max(time + 1);
+        Some((row, rounding.round_down(time)))
+    };
+    std::iter::from_fn(find_bucket).unzip()
+}
+
 fn list_buckets(
-    reader: &IndexReader,
+    (segment, chunks): (&SegmentReader, &dyn ChunkSource),
+    rows: &Range<u32>,
     groups: Range<usize>,
     rounding: &Rounding,
-) -> ReadResult<(Vec<u32>, Vec<i64>)> {
+) -> ReadResult<Buckets> {
     let (mut first_rows, mut start_times, mut next_start) = (Vec::new(), Vec::new(), i64::MIN);
-    for group in groups.map(|index| reader.segment.get_group(index, reader.chunks)) {
+    for group in groups.map(|index| segment.get_group(index, chunks)) {
         let (first_row, time_range) = (group.get_first_row(), group.get_time_range());
-        let end_row = group.get_row_count().min(reader.rows.end.saturating_sub(first_row));
-        let (mut row, mut timestamps) = (reader.rows.start.saturating_sub(first_row), None);
+        let end_row = group.get_row_count().min(rows.end.saturating_sub(first_row));
+        let (mut row, mut timestamps) = (rows.start.saturating_sub(first_row), None);
         while row < end_row && next_start <= convert_to_milliseconds(time_range.end) {
             let mut time = convert_to_milliseconds(time_range.start);
             if row > 0 || time < next_start {
@@ -310,52 +332,140 @@ impl SearchPlan {
             false => MissingChunks::default().record(segment.find_row_range(chunks, time_range))?,
         };
         let Some(rows) = rows.filter(|rows| !rows.is_empty()) else { return Ok(IndexOutcome::Unused) };
-        let reader = &IndexReader { access, segment, chunks, rows };
+        let reader = &IndexReader { access, source: IndexSource::Segment(segment, chunks), rows };
         let mut resolver = FilterResolver { reader, unresolved_count: 0 };
-        let mut filter = resolver.resolve_node(&self.root, BoundField::NONE)?;
+        let filter = resolver.resolve_node(&self.root, BoundField::NONE)?;
         let is_exact = resolver.unresolved_count == 0;
         if filter.is_empty() && self.term_lists.is_empty() {
             return Ok(IndexOutcome::Complete(PartialResult::default()));
         }
-        let only_counts = is_exact
-            && (context.hit_mode == HitMode::Skip || self.hits.limit == 0)
-            && self.post_filter.is_none()
-            && self.term_lists.is_empty();
-        let buckets = match &self.aggregations[..] {
-            [] if only_counts => Some((vec![reader.rows.start], Vec::new())),
-            [AggregationPlan { operation: Operation::TimeHistogram(rounding), children, .. }]
-                if only_counts
-                    && children.is_empty()
-                    && segment.find_columns(DOC_COUNT_FIELD).next().is_none() =>
-            {
+        let only_counts = is_exact && (context.hit_mode == HitMode::Skip || self.hits.limit == 0);
+        let buckets = match self.find_counting().filter(|_| only_counts) {
+            Some(Counting::Total) => Some((vec![reader.rows.start], Vec::new())),
+            Some(Counting::Histogram(rounding)) if segment.find_columns(DOC_COUNT_FIELD).next().is_none() => {
+                let groups = segment.find_groups(time_range);
                 MissingChunks::default().record(list_buckets(
-                    reader,
-                    segment.find_groups(time_range),
+                    (segment, chunks),
+                    &reader.rows,
+                    groups,
                     rounding,
                 ))?
             }
             _ => None,
         };
-        let Some((mut bounds, start_times)) = buckets.filter(|buckets| !buckets.0.is_empty()) else {
+        let Some(buckets) = buckets.filter(|buckets| !buckets.0.is_empty()) else {
             return Ok(match filter.is_full() {
                 true => IndexOutcome::Unused,
                 false => IndexOutcome::Rows(IndexedRows { rows: reader.find_rows(filter)?, is_exact }),
             });
         };
-        if let Some(deletes) = context.deletes {
-            let deleted_rows = RowFilter::from_rows(deletes.range(reader.rows.clone()).collect());
-            filter.intersect_with(reader.invert_filter(deleted_rows)?);
-        }
-        bounds.push(reader.rows.end);
-        let counts = reader.count_rows(filter, &bounds)?.into_iter().map(u64::from);
-        let mut result = PartialResult { total: counts.clone().sum(), ..PartialResult::default() };
-        let mut time_counts: Vec<_> =
-            start_times.into_iter().zip(counts).filter(|bucket| bucket.1 > 0).collect();
-        if !time_counts.is_empty() {
-            normalize_counts(&mut time_counts);
-            result.aggregations = vec![PartialAggregation::TimeCounts(time_counts)];
-            result.aggregation_bytes = get_list_heap_size(&result.aggregations);
-        }
-        Ok(IndexOutcome::Complete(result))
+        let deleted_rows = context.deletes.into_iter().flat_map(|deletes| deletes.range(reader.rows.clone()));
+        count_buckets(reader, filter, deleted_rows.collect(), buckets).map(IndexOutcome::Complete)
     }
+
+    /// `None` if the result without hits needs more than counts by row range.
+    fn find_counting(&self) -> Option<Counting<'_>> {
+        if self.kind != RequestKind::Search || self.post_filter.is_some() || !self.term_lists.is_empty() {
+            return None;
+        }
+        match &self.aggregations[..] {
+            [] => Some(Counting::Total),
+            [AggregationPlan { operation: Operation::TimeHistogram(rounding), children, .. }]
+                if children.is_empty() =>
+            {
+                Some(Counting::Histogram(rounding))
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether every matching row of every segment is part of the result.
+    pub fn is_exhaustive(&self) -> bool {
+        self.kind == RequestKind::Search && (self.count_limit == u64::MAX || !self.aggregations.is_empty())
+    }
+
+    /// False guarantees that [`Self::search_run`] returns `None`.
+    pub fn may_search_runs(&self) -> bool {
+        self.find_counting().is_some() && may_resolve_node(&self.root)
+    }
+
+    /// The merged result of the run's segments with [`HitMode::Skip`], or `None` if its indexes do not answer the plan.
+    /// `deleted_rows` are rows of the run, in any order. Requests no chunk.
+    pub fn search_run(
+        &self,
+        access: IndexAccess,
+        (layout, segments): (&RunLayout, &dyn RunSegments),
+        mut deleted_rows: Vec<u32>,
+    ) -> Result<Option<PartialResult>> {
+        let (Some(counting), Some(rows)) = (self.find_counting(), layout.find_row_range(self.time_range))
+        else {
+            return Ok(None);
+        };
+        if rows.is_empty() {
+            return Ok(Some(PartialResult::default()));
+        }
+        let reader = &IndexReader { access, source: IndexSource::Run(layout, segments), rows };
+        let mut resolver = FilterResolver { reader, unresolved_count: 0 };
+        let filter = resolver.resolve_node(&self.root, BoundField::NONE)?;
+        let buckets = match counting {
+            _ if filter.is_empty() => return Ok(Some(PartialResult::default())),
+            _ if resolver.unresolved_count > 0 => return Ok(None),
+            Counting::Total => (vec![reader.rows.start], Vec::new()),
+            Counting::Histogram(_) if !reader.source.find_columns(DOC_COUNT_FIELD).is_empty() => {
+                return Ok(None);
+            }
+            Counting::Histogram(rounding) => list_run_buckets(
+                layout,
+                &reader.rows,
+                convert_to_milliseconds(self.time_range.start),
+                rounding,
+            ),
+        };
+        deleted_rows.retain(|row| reader.rows.contains(row));
+        deleted_rows.sort_unstable();
+        count_buckets(reader, filter, deleted_rows, buckets).map(Some)
+    }
+}
+
+enum Counting<'a> {
+    Total,
+    /// The total, and one date histogram without children.
+    Histogram(&'a Rounding),
+}
+
+/// Whether `node` has only the kinds of clause that indexes can answer exactly.
+fn may_resolve_node(node: &Node) -> bool {
+    match node {
+        Node::All(_) | Node::None | Node::Leaf(_) => true,
+        Node::Bool(inner) => {
+            inner.min_should_count <= 1 && node.list_positive_children().chain(&inner.must_not).all(may_resolve_node)
+        }
+        Node::ConstantScore(_) | Node::Boost(..) | Node::DisMax { .. } => {
+            node.list_positive_children().all(may_resolve_node)
+        }
+        Node::Fields { selectors, .. } => selectors.iter().all(|selector| {
+            matches!(&selector.fields, SelectedFields::One { source: Source::Columns(_), node, .. } if may_resolve_node(node))
+        }),
+        _ => false,
+    }
+}
+
+/// `deleted_rows` ascend, and `bounds` is not empty.
+fn count_buckets(
+    reader: &IndexReader,
+    mut filter: RowFilter,
+    deleted_rows: Vec<u32>,
+    (mut bounds, start_times): Buckets,
+) -> Result<PartialResult> {
+    filter.intersect_with(reader.invert_filter(RowFilter::from_rows(deleted_rows))?);
+    bounds.push(reader.rows.end);
+    let counts = reader.count_rows(filter, &bounds)?.into_iter().map(u64::from);
+    let mut result = PartialResult { total: counts.clone().sum(), ..PartialResult::default() };
+    let mut time_counts: Vec<_> = start_times.into_iter().zip(counts).filter(|bucket| bucket.1 > 0).collect();
+    if !time_counts.is_empty() {
+        normalize_counts(&mut time_counts);
+        result.aggregations = vec![PartialAggregation::TimeCounts(time_counts)];
+        result.aggregation_bytes = get_list_heap_size(&result.aggregations);
+    }
+    Ok(result)
 }

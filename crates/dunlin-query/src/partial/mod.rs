@@ -116,6 +116,11 @@ impl PartialResult {
         &self.hits.hits
     }
 
+    /// Drops all but the hits, for a segment whose rows another result counts.
+    pub fn into_hits(self) -> Self {
+        Self { hits: self.hits, ..Self::default() }
+    }
+
     /// Adds `other`, a result of the same `request` on other segments. An interrupted step leaves `self` invalid.
     pub fn merge(&mut self, other: &Self, request: &SearchRequest) -> Result<()> {
         self.total += other.total;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dunlin_core::{HashMap, check_step};
 
-use super::{HeapSize, IndexReader, PackedCodes, RowFilter};
+use super::{HeapSize, IndexReader, IndexSource, PackedCodes, RowFilter};
 use crate::analyzer::{convert_to_str, has_digit};
 use crate::interner::{Interner, StringList, invert_permutation};
 use crate::packed::find_partition_point;
@@ -30,6 +30,8 @@ pub struct CodedColumn {
     pub(super) codes: PackedCodes,
     /// For each code and the one after the last, the number of rows with a lower code.
     row_counts_below: Vec<u32>,
+    /// The most frequent code, if it has over a third of the rows.
+    pub(super) dominant_code: Option<u32>,
 }
 
 /// Preserves the order of the numbers of one type.
@@ -67,20 +69,26 @@ impl RowIds {
     /// Returns `None` as soon as `add_group` returns false.
     fn collect_groups(
         reader: &IndexReader,
-        mut add_group: impl FnMut(&mut Self, RowGroup) -> ReadResult<bool>,
+        column: ColumnInfo,
+        mut add_group: impl FnMut(&mut Self, RowGroup, ColumnId) -> ReadResult<bool>,
     ) -> ReadResult<Option<Vec<u32>>> {
         let mut rows = Self::default();
         rows.ids.reserve_exact(reader.get_row_count() as usize);
-        for index in 0..reader.segment.get_group_count() {
-            let group = reader.segment.get_group(index, reader.chunks);
-            if !add_group(&mut rows, group)? {
-                return Ok(None);
-            }
+        let visit_group = |group: RowGroup<'_>, first_row: u32, id| {
+            rows.ids.resize(first_row as usize, NO_ID);
+            let is_added = add_group(&mut rows, group, id)?;
             // An interrupted step may have truncated the group's tokens, so this check must be due.
             check_step(usize::MAX >> 1)?;
-            rows.ids.resize((group.get_first_row() + group.get_row_count()) as usize, NO_ID);
+            Ok(is_added)
+        };
+        if !reader.source.visit_groups(column, |_| true, visit_group)? {
+            return Ok(None);
         }
-        Ok(Some(rows.ids))
+        rows.ids.resize(reader.get_row_count() as usize, NO_ID);
+        Ok(Some(match reader.source {
+            IndexSource::Segment(..) => rows.ids,
+            IndexSource::Run(layout, _) => layout.reorder_values(&rows.ids),
+        }))
     }
 
     /// Calls `find_id(value index)` once for each distinct code of `stored`, or without it for each value. Returns
@@ -135,9 +143,12 @@ impl CodedColumn {
             *id = codes_by_id[(*id).min(entry_count) as usize];
             row_counts_below[*id as usize + 1] += 1;
         }
+        let frequent = (0..).zip(&row_counts_below[1..]).max_by_key(|(_, row_count)| **row_count);
+        let dominant_code =
+            frequent.filter(|(_, row_count)| **row_count as usize > row_ids.len() / 3).map(|(code, _)| code);
         (1..row_counts_below.len()).for_each(|code| row_counts_below[code] += row_counts_below[code - 1]);
         let (codes, (strings, numbers)) = (PackedCodes::new(&row_ids, entry_count + 1), Default::default());
-        Self { slot, strings, numbers, value_type: ValueType::String, codes, row_counts_below }
+        Self { slot, strings, numbers, value_type: ValueType::String, codes, row_counts_below, dominant_code }
     }
 
     fn from_strings(slot: u16, row_ids: Vec<u32>, strings: &StringList) -> Self {
@@ -160,8 +171,8 @@ impl CodedColumn {
             return Self::from_numbers(reader, column, slot);
         }
         let (mut interner, mut buffer) = (Interner::default(), Vec::new());
-        let row_ids = RowIds::collect_groups(reader, |rows, group| {
-            Ok(group.read_strings(column.id)?.is_none_or(|strings| {
+        let row_ids = RowIds::collect_groups(reader, column, |rows, group, id| {
+            Ok(group.read_strings(id)?.is_none_or(|strings| {
                 let Some(ordinals) = strings.get_ordinals() else { return false };
                 let stored = Some((ordinals, strings.get_entry_count()));
                 rows.append_values(strings.get_value_index(), stored, |index| {
@@ -174,8 +185,8 @@ impl CodedColumn {
 
     fn from_numbers(reader: &IndexReader, column: ColumnInfo, slot: u16) -> ReadResult<Option<Self>> {
         let mut ids = HashMap::<u64, u32>::default();
-        let row_ids = RowIds::collect_groups(reader, |rows, group| {
-            Ok(group.read_numbers(column.id)?.is_none_or(|numbers| {
+        let row_ids = RowIds::collect_groups(reader, column, |rows, group, id| {
+            Ok(group.read_numbers(id)?.is_none_or(|numbers| {
                 let stored = (numbers.get_max_key() < group.get_row_count().into())
                     .then(|| (numbers.get_keys(), numbers.get_max_key() as u32 + 1));
                 rows.append_values(numbers.get_value_index(), stored, |index| {
@@ -192,10 +203,14 @@ impl CodedColumn {
         }))
     }
 
-    pub(super) fn from_words(reader: &IndexReader, column: ColumnId, slot: u16) -> ReadResult<Option<Self>> {
+    pub(super) fn from_words(
+        reader: &IndexReader,
+        column: ColumnInfo,
+        slot: u16,
+    ) -> ReadResult<Option<Self>> {
         let (mut interner, mut buffer, mut sequence) = (Interner::default(), Vec::new(), Vec::new());
-        let row_ids = RowIds::collect_groups(reader, |rows, group| {
-            Ok(group.read_strings_without_variables(column)?.is_none_or(|strings| {
+        let row_ids = RowIds::collect_groups(reader, column, |rows, group, id| {
+            Ok(group.read_strings_without_variables(id)?.is_none_or(|strings| {
                 !strings.has_stale_tokens()
                     && rows.append_values(strings.get_value_index(), strings.get_word_codes(), |index| {
                         sequence.clear();

@@ -2,11 +2,13 @@
 //!
 //! Invariant: a look-up compares each candidate's stored value, so a hash collision never changes a result.
 
+use std::ops::Range;
+
 use dunlin_core::check_step;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{HeapSize, IndexReader, MAX_INDEXED_ROWS};
-use crate::{ColumnId, ReadResult};
+use crate::{ColumnInfo, ReadResult, RowGroup};
 
 const ROW_MASK: u32 = MAX_INDEXED_ROWS - 1;
 const ROW_BITS: u32 = MAX_INDEXED_ROWS.ilog2();
@@ -22,7 +24,7 @@ pub enum ExactValue<'a> {
 pub(super) struct HashedPostings {
     /// Into `entries`, for each bucket and the end. The high bits of a hash select the bucket.
     starts: Vec<u32>,
-    /// The low bits of a hash, then the row. Rows ascend within a bucket.
+    /// The low bits of a hash, then the source row. Those ascend within a bucket.
     entries: Vec<u32>,
 }
 
@@ -38,12 +40,11 @@ fn find_bucket(hash: u32, bucket_count: usize) -> usize {
 
 impl HashedPostings {
     /// `None` if a row may have several values.
-    pub fn build(reader: &IndexReader, column: ColumnId) -> ReadResult<Option<Self>> {
+    pub fn build(reader: &IndexReader, column: ColumnInfo) -> ReadResult<Option<Self>> {
         let row_count = reader.get_row_count() as usize;
         let (mut hashes, mut rows) = (Vec::with_capacity(row_count), Vec::with_capacity(row_count));
         let mut buffer = Vec::new();
-        for index in 0..reader.segment.get_group_count() {
-            let group = reader.segment.get_group(index, reader.chunks);
+        let visit_group = |group: RowGroup<'_>, first_row: u32, column| {
             let value_index = if let Some(numbers) = group.read_numbers(column)? {
                 hashes
                     .extend((0..numbers.get_keys().len()).map(|index| hash_integer(numbers.get_i64(index))));
@@ -55,11 +56,10 @@ impl HashedPostings {
                 hashes.extend(values.map(|index| entry_hashes[strings.get_ordinal(index) as usize]));
                 *strings.get_value_index()
             } else {
-                continue;
+                return Ok(true);
             };
-            let first_row = group.get_first_row();
             if value_index.may_be_multi_valued() {
-                return Ok(None);
+                return Ok(false);
             } else if value_index.is_dense() {
                 rows.extend(first_row..first_row + group.get_row_count());
             } else {
@@ -67,6 +67,10 @@ impl HashedPostings {
             }
             hashes.resize(rows.len(), 0);
             check_step(group.get_row_count() as usize)?;
+            Ok(true)
+        };
+        if !reader.source.visit_groups(column, |_| true, visit_group)? {
+            return Ok(None);
         }
         let bucket_count = (rows.len() as u32).div_ceil(MAX_ROWS_PER_BUCKET).next_power_of_two() as usize;
         let mut starts = vec![0_u32; bucket_count + 1];
@@ -85,7 +89,7 @@ impl HashedPostings {
     pub fn find_rows(
         &self,
         reader: &IndexReader,
-        column: ColumnId,
+        column: ColumnInfo,
         value: ExactValue,
     ) -> ReadResult<Vec<u32>> {
         let hash = match value {
@@ -95,12 +99,16 @@ impl HashedPostings {
         let bucket = find_bucket(hash, self.starts.len() - 1);
         let entries = self.entries[self.starts[bucket] as usize..self.starts[bucket + 1] as usize].iter();
         let candidates = entries.filter(|&entry| entry & !ROW_MASK == hash << ROW_BITS);
-        let mut candidates =
-            candidates.map(|entry| entry & ROW_MASK).filter(|row| reader.rows.contains(row)).peekable();
+        let convert_entry = |entry| (entry & ROW_MASK, reader.source.convert_source_row(entry & ROW_MASK));
+        // Each has its source row and its row.
+        let candidates: Vec<_> =
+            candidates.map(convert_entry).filter(|(_, row)| reader.rows.contains(row)).collect();
+        let find_candidates = |source_rows: Range<u32>| {
+            let count_below = |bound| candidates.partition_point(|candidate| candidate.0 < bound);
+            &candidates[count_below(source_rows.start)..count_below(source_rows.end)]
+        };
         let (mut rows, mut buffer) = (Vec::new(), Vec::new());
-        while let Some(index) = candidates.peek().and_then(|&row| reader.segment.find_group_of_row(row)) {
-            let group = reader.segment.get_group(index, reader.chunks);
-            let (first_row, end_row) = (group.get_first_row(), group.get_first_row() + group.get_row_count());
+        let visit_group = |group: RowGroup<'_>, first_row: u32, column| {
             let (numbers, strings) = (group.read_numbers(column)?, group.read_strings(column)?);
             let mut has_value = |row| match (value, &numbers, &strings) {
                 (ExactValue::Integer(integer), Some(numbers), _) => numbers
@@ -114,9 +122,22 @@ impl HashedPostings {
                 }
                 _ => false,
             };
-            let group_rows = std::iter::from_fn(|| candidates.next_if(|&row| row < end_row));
-            rows.extend(group_rows.filter(|row| has_value(row - first_row)));
+            let group_rows = find_candidates(first_row..first_row + group.get_row_count()).iter();
+            rows.extend(
+                group_rows
+                    .filter(|candidate| has_value(candidate.0 - first_row))
+                    .map(|candidate| candidate.1),
+            );
+            Ok(true)
+        };
+        if !candidates.is_empty() {
+            reader.source.visit_groups(
+                column,
+                |source_rows| !find_candidates(source_rows).is_empty(),
+                visit_group,
+            )?;
         }
+        rows.sort();
         Ok(rows)
     }
 }

@@ -1,10 +1,12 @@
 //! The rows of a coded column, sorted by (code, row). An index into that order is a position.
+//!
+//! The dominant code has no positions: scanning its rows is about as fast, and its count is the complement of the others'.
 
 use std::ops::Range;
 
 use dunlin_core::{Result, check_step};
 
-use super::{CodedColumn, HeapSize, PackedCodes};
+use super::{CodedColumn, HeapSize, PADDING_LENGTH, PackedCodes};
 use crate::packed::find_partition_point_near;
 
 const BLOCK_ROWS: u32 = 1 << 16;
@@ -12,7 +14,7 @@ const BLOCK_ROWS: u32 = 1 << 16;
 pub(super) struct CodePostings {
     row_count: u32,
     block_count: u32,
-    /// The first position of each code and block of rows, at `code * block_count + block`, then the row count.
+    /// The first position of each code and block of rows, at `code * block_count + block`, then the number of positions.
     starts: Vec<u32>,
     /// By position, the row within its block.
     block_rows: Vec<u16>,
@@ -27,9 +29,15 @@ impl CodePostings {
         if code_count * block_count > 2 * row_count {
             return Ok(None);
         }
-        let mut positions: Vec<u32> = (0..code_count).map(|code| column.count_rows(&(0..code))).collect();
-        let mut starts = vec![row_count; (code_count * block_count) as usize + 1];
-        let mut block_rows = vec![0; row_count as usize];
+        let dominant_code = column.dominant_code.unwrap_or(code_count);
+        let omitted_count = column.dominant_code.map_or(0, |code| column.count_rows(&(code..code + 1)));
+        let count_positions_below =
+            |code| column.count_rows(&(0..code)) - if code > dominant_code { omitted_count } else { 0 };
+        let mut positions: Vec<u32> = (0..code_count).map(count_positions_below).collect();
+        let position_count = row_count - omitted_count;
+        let mut starts = vec![position_count; (code_count * block_count) as usize + 1];
+        // The rows of the dominant code are written to one spare element, which avoids a branch.
+        let mut block_rows = vec![0; position_count as usize + 1];
         for block in 0..block_count {
             let block_starts = starts[block as usize..].iter_mut().step_by(block_count as usize);
             block_starts.zip(&positions).for_each(|(start, position)| *start = *position);
@@ -37,11 +45,14 @@ impl CodePostings {
             check_step(rows.len())?;
             codes.visit_range(rows, |code| {
                 let position = &mut positions[code as usize];
-                block_rows[*position as usize] = block_row;
-                *position += 1;
+                let is_listed = code != u64::from(dominant_code);
+                block_rows[std::hint::select_unpredictable(is_listed, *position, position_count) as usize] =
+                    block_row;
+                *position += u32::from(is_listed);
                 block_row = block_row.wrapping_add(1);
             });
         }
+        block_rows.pop();
         Ok(Some(Self { row_count, block_count, starts, block_rows }))
     }
 
@@ -76,24 +87,28 @@ impl CodePostings {
     /// The codes of `column` by position.
     pub fn project_column(&self, column: &CodedColumn) -> Result<PackedCodes> {
         check_step(self.block_rows.len())?;
-        let PackedCodes { bytes, padded_length, width } = &column.codes;
+        let PackedCodes { bytes, width, .. } = &column.codes;
         let bytes = match width {
             1 => self.permute_codes::<1>(bytes),
             2 => self.permute_codes::<2>(bytes),
             _ => self.permute_codes::<4>(bytes),
         };
-        Ok(PackedCodes { bytes, padded_length: *padded_length, width: *width })
+        Ok(PackedCodes {
+            bytes,
+            padded_length: (self.block_rows.len() + PADDING_LENGTH) as u32,
+            width: *width,
+        })
     }
 
     fn permute_codes<const WIDTH: usize>(&self, bytes: &[u8]) -> Vec<u8> {
         let codes = bytes.as_chunks::<WIDTH>().0;
-        let mut output = Vec::with_capacity(codes.len());
+        let mut output = Vec::with_capacity(self.block_rows.len() + PADDING_LENGTH);
         for (bounds, block) in self.starts.windows(2).zip((0..self.block_count).cycle()) {
             let block_codes = &codes[(block * BLOCK_ROWS) as usize..];
             let block_rows = &self.block_rows[bounds[0] as usize..bounds[1] as usize];
             output.extend(block_rows.iter().map(|&row| block_codes[usize::from(row)]));
         }
-        output.resize(codes.len(), [0; WIDTH]);
+        output.resize(self.block_rows.len() + PADDING_LENGTH, [0; WIDTH]);
         output.into_flattened()
     }
 }

@@ -1,7 +1,8 @@
 //! Sets of rows as unevaluated conjunctions of conditions on indexes, and their counts by row range.
 //!
 //! The condition with the fewest rows is the driver. Its postings give ranges of positions, and the other conditions
-//! scan those ranges of their projections. Excluded rows are counted separately and subtracted.
+//! scan those ranges of their projections. Excluded rows are counted separately and subtracted, as are
+//! the rows outside a sole condition that has the dominant code.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -33,6 +34,18 @@ struct CodeCondition {
 }
 
 impl CodeCondition {
+    fn has_dominant_code(&self) -> bool {
+        self.column.dominant_code.is_some_and(|code| self.runs.iter().any(|run| run.contains(&code)))
+    }
+
+    fn create_complement(&self) -> RowFilter {
+        let Self { column, runs, .. } = self;
+        let starts = std::iter::once(0).chain(runs.iter().map(|run| run.end));
+        let ends = runs.iter().map(|run| run.start).chain([column.get_code_count()]);
+        let gaps = starts.zip(ends).map(|(start, end)| start..end);
+        RowFilter::from_codes(column.clone(), gaps.filter(|gap| column.count_rows(gap) > 0).collect())
+    }
+
     /// A bit for each of `positions` of `codes`, which are the column's in any order.
     fn match_positions(&self, codes: PackedArray, positions: &Range<u32>) -> Bitmap {
         let length = positions.len() as u32;
@@ -256,7 +269,8 @@ impl IndexReader<'_> {
                 * SCANNED_CODES_PER_SEEK.min(1 + condition.row_count as usize / code_count * 16)
                 + count_searched_rows(condition) * (row_cost + conditions.len() - 1)
         };
-        let driver = conditions.iter().min_by_key(estimate_cost);
+        let driver =
+            conditions.iter().filter(|condition| !condition.has_dominant_code()).min_by_key(estimate_cost);
         let is_cheaper = |driver: &_| estimate_cost(driver) < self.rows.len() * conditions.len();
         let driver = driver.filter(|driver| self.access.builds_eagerly || is_cheaper(driver));
         let (Some(driver), None) = (driver, &filter.mask) else { return Ok(None) };
@@ -328,6 +342,14 @@ impl IndexReader<'_> {
         let (mut counts, parts) = (vec![0; bounds.len() - 1], bounds.windows(2).map(|part| part[0]..part[1]));
         if filter.conditions.is_empty() && filter.mask.is_none() {
             add_counts(&mut counts, parts.map(|part| part.len() as u32));
+        } else if let ([condition], None) = (&filter.conditions[..], &filter.mask)
+            && condition.has_dominant_code()
+        {
+            let complement_counts = self.count_rows(condition.create_complement(), bounds)?;
+            add_counts(
+                &mut counts,
+                parts.zip(complement_counts).map(|(part, count)| part.len() as u32 - count),
+            );
         } else if let Some(scan) = self.plan_scan(&filter, counts.len(), 0)? {
             scan.count_rows(bounds, &mut counts);
         } else {
@@ -350,13 +372,7 @@ impl IndexReader<'_> {
             return Ok(RowFilter { mask: Some(mask), ..RowFilter::default() });
         }
         Ok(match (filter.conditions.pop(), filter.required_rows) {
-            (Some(CodeCondition { column, runs, .. }), _) => {
-                let starts = std::iter::once(0).chain(runs.iter().map(|run| run.end));
-                let ends = runs.iter().map(|run| run.start).chain([column.get_code_count()]);
-                let gaps = starts.zip(ends).map(|(start, end)| start..end);
-                let runs = gaps.filter(|gap| column.count_rows(gap) > 0).collect();
-                RowFilter::from_codes(column, runs)
-            }
+            (Some(condition), _) => condition.create_complement(),
             (_, Some(excluded_rows)) => RowFilter { excluded_rows, ..RowFilter::default() },
             _ => RowFilter::from_rows(filter.excluded_rows),
         })

@@ -1,0 +1,91 @@
+//! Searches and builds the indexes of one run, on the chunks that are in memory.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use dunlin_core::{Result, SegmentSummary};
+use dunlin_query::{PartialResult, SearchPlan};
+use dunlin_segment::{IndexBudget, MissingChunks, ReadResult, RunLayout, RunSegments, SegmentVisitor};
+
+use crate::column_indexes::{BuildMode, IndexedRun};
+use crate::reading::SegmentReads;
+
+/// The layout costs about as much as this many scans.
+const LAYOUT_BUILD_COST: u32 = 4;
+
+/// One search's use of the indexes of a run.
+pub(super) struct RunSearch {
+    pub indexed: IndexedRun,
+    pub plan: Arc<SearchPlan>,
+    /// For each deleted row, the position of its member and its row there.
+    pub deleted_rows: Vec<(usize, u32)>,
+}
+
+#[derive(Default)]
+pub(super) struct RunOutcome {
+    /// `None` if the run's members must be searched one by one.
+    pub result: Option<PartialResult>,
+    /// Whether [`RunSearch::build_indexes`] would build one.
+    pub is_build_due: bool,
+}
+
+struct CachedMembers<'a> {
+    members: &'a [SegmentSummary],
+    reads: &'a SegmentReads,
+}
+
+impl RunSegments for CachedMembers<'_> {
+    fn get_segment_count(&self) -> usize {
+        self.members.len()
+    }
+
+    fn read_segment(&self, position: usize, visit: &mut SegmentVisitor) -> ReadResult<()> {
+        self.reads.read_from_memory(&self.members[position], visit)
+    }
+}
+
+impl RunSearch {
+    pub(super) fn search_indexes(&self, reads: &SegmentReads, build_mode: BuildMode) -> Result<RunOutcome> {
+        let (run, handle) =
+            (self.indexed.get_run(), reads.column_indexes.open_run(&self.indexed, build_mode));
+        let layout = match run.layout.get() {
+            Some(Some(layout)) => layout,
+            Some(None) => return Ok(RunOutcome::default()),
+            None => {
+                let scan_count = run.scan_count.fetch_add(1, Ordering::Relaxed);
+                let is_build_due = scan_count >= LAYOUT_BUILD_COST || handle.get_access().builds_eagerly;
+                return Ok(RunOutcome { result: None, is_build_due });
+            }
+        };
+        let deleted_rows = self.deleted_rows.iter();
+        let deleted_rows =
+            deleted_rows.filter_map(|&(position, row)| layout.convert_segment_row(position, row));
+        let members = &CachedMembers { members: &run.members, reads };
+        let result = self.plan.search_run(handle.get_access(), (layout, members), deleted_rows.collect())?;
+        Ok(RunOutcome { result, is_build_due: handle.has_deferred_build() })
+    }
+
+    /// Builds the layout and the indexes that are due for the plan, as far as their chunks are in memory.
+    pub(super) fn build_indexes(&self, reads: &SegmentReads) -> Result<()> {
+        let run = self.indexed.get_run();
+        if run.layout.get().is_none() {
+            run.scan_count.store(0, Ordering::Relaxed);
+            let handle = reads.column_indexes.open_run(&self.indexed, BuildMode::Immediate);
+            // A layout that leaves no room for an index would be useless.
+            let min_free_bytes =
+                8 * run.members.iter().map(|member| member.row_count as usize).sum::<usize>();
+            if !handle.reserve_bytes(min_free_bytes) {
+                return Ok(());
+            }
+            let layout = RunLayout::build(&CachedMembers { members: &run.members, reads });
+            handle.release_bytes(min_free_bytes);
+            let Some(layout) = MissingChunks::default().record(layout)? else { return Ok(()) };
+            if !handle.reserve_bytes(layout.as_ref().map_or(0, RunLayout::get_memory_size)) {
+                return Ok(());
+            }
+            run.layout.get_or_init(|| layout);
+            run.members.iter().for_each(|member| reads.column_indexes.remove_indexes(member.id));
+        }
+        self.search_indexes(reads, BuildMode::Immediate).map(drop)
+    }
+}

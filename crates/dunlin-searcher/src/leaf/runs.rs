@@ -1,0 +1,251 @@
+//! Counts the rows of a search's runs, from their cells or their indexes. See `journal/runs.md`.
+//!
+//! Invariant: each segment's rows are counted once: by its run, or else by its job.
+
+use std::hash::Hash;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use dunlin_core::{CpuPriority, ErrorKind, Result, StepOptions};
+use dunlin_query::{HitMode, PartialResult};
+use dunlin_scheduler::{InlineSlot, Lane};
+use futures::future::try_join_all;
+use xxhash_rust::xxh3::Xxh3;
+
+use super::run_indexes::{RunOutcome, RunSearch};
+use super::{
+    Execution, create_result_key, create_step_options, decode_deletes, get_delete_sequence,
+    is_segment_failure, limit_inline_duration,
+};
+use crate::cells::CellKey;
+use crate::column_indexes::{BuildMode, IndexedRun};
+use crate::reading::RunRole;
+use crate::runs::{form_runs, may_join_run};
+
+/// After a run that took longer on the I/O thread, the remaining ones go to the CPU pool.
+const MAX_FAST_RUN_DURATION: Duration = Duration::from_micros(500);
+/// A run that takes longer starts again on the pool.
+const MAX_INLINE_RUN_DURATION: Duration = Duration::from_millis(4);
+
+/// A run, and the tasks of its members in the search's time range.
+struct RunTasks {
+    indexed: IndexedRun,
+    /// Each has the position of its member and its task index.
+    members: Vec<(usize, usize)>,
+    role: RunRole,
+}
+
+impl Execution<'_> {
+    /// Merges the counts and aggregations of the runs that can supply them. Returns the tasks that still need a job.
+    pub(super) async fn search_runs(
+        &self,
+        task_indexes: &[usize],
+        slot: &mut InlineSlot<'_>,
+    ) -> Result<Vec<(usize, RunRole)>> {
+        let (mut runs, mut remaining) = self.group_by_run(task_indexes);
+        if runs.is_empty() {
+            return Ok(remaining);
+        }
+        let (environment, mut pool_searches, mut is_slow) = (&self.node.environment, Vec::new(), false);
+        for run in &mut runs {
+            slot.acquire().await;
+            if let Some(result) = self.find_cell(run)? {
+                self.merge_cached_result(&result)?;
+                run.role = RunRole::from_result(&result);
+                continue;
+            }
+            let Some(search) = self.create_run_search(run) else { continue };
+            if !is_slow {
+                let start_time = environment.get_monotonic_time();
+                let max_duration = limit_inline_duration(self.ticket, MAX_INLINE_RUN_DURATION);
+                let outcome = self
+                    .ticket
+                    .limits
+                    .run_step(StepOptions { max_duration, ..StepOptions::default() }, || {
+                        search.search_indexes(&self.node.reads, BuildMode::Deferred)
+                    });
+                is_slow = environment.get_monotonic_time() - start_time > MAX_FAST_RUN_DURATION;
+                if !outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Preempted) {
+                    self.finish_run(run, search, outcome)?;
+                    continue;
+                }
+            }
+            pool_searches.push((run, search));
+        }
+        if !pool_searches.is_empty() {
+            slot.release();
+            try_join_all(pool_searches.into_iter().map(|(run, search)| self.search_run_on_pool(run, search)))
+                .await?;
+        }
+        for RunTasks { members, role, .. } in runs {
+            if role != RunRole::HasNoMatch && (role != RunRole::Counted || self.request.get_hit_limit() > 0) {
+                remaining.extend(members.into_iter().map(|(_, task_index)| (task_index, role)));
+            }
+        }
+        remaining.sort_unstable_by_key(|task| task.0);
+        Ok(remaining)
+    }
+
+    /// Returns the runs that can serve the search, and the tasks outside them. Forms runs for later searches.
+    fn group_by_run(&self, task_indexes: &[usize]) -> (Vec<RunTasks>, Vec<(usize, RunRole)>) {
+        let (node, wall_time) = (self.node, self.node.environment.get_wall_time());
+        let (mut candidates, mut others) = (Vec::new(), Vec::with_capacity(task_indexes.len()));
+        for &task_index in task_indexes {
+            let task = &self.tasks[task_index];
+            let (summary, plan) = (&task.entry.summary, &self.plans[task.index as usize]);
+            let is_candidate = may_join_run(summary, &node.config, wall_time)
+                && plan.is_exhaustive()
+                && !plan.is_identifier_lookup()
+                && plan.get_time_range().overlaps(summary.time_range);
+            if is_candidate { candidates.push(task_index) } else { others.push((task_index, RunRole::None)) }
+        }
+        if candidates.is_empty() {
+            return (Vec::new(), others);
+        }
+        let (cache, mut runs, mut unassigned) =
+            (&node.reads.column_indexes, Vec::<RunTasks>::new(), Vec::new());
+        let ids = candidates.iter().map(|&task_index| (self.tasks[task_index].entry.summary.id, task_index));
+        cache.visit_runs(ids, |task_index, membership| {
+            let Some((indexed, position)) = membership else {
+                unassigned.push(&self.tasks[task_index]);
+                return others.push((task_index, RunRole::None));
+            };
+            match runs.iter_mut().rfind(|run| run.indexed == *indexed) {
+                Some(run) => run.members.push((position, task_index)),
+                None => {
+                    let mut members = Vec::with_capacity(node.config.max_run_segment_count);
+                    members.push((position, task_index));
+                    runs.push(RunTasks { indexed: indexed.clone(), members, role: RunRole::None });
+                }
+            }
+        });
+        for run in form_runs(unassigned, node.config.max_run_segment_count, wall_time) {
+            cache.insert_run(run, self.ticket.get_tenant());
+        }
+        runs.retain(|run| {
+            let time_range = self.get_run_plan(run).get_time_range();
+            let members = run.indexed.get_run().members.iter();
+            let is_complete =
+                members.filter(|member| member.time_range.overlaps(time_range)).count() == run.members.len();
+            if !is_complete {
+                others.extend(run.members.iter().map(|&(_, task_index)| (task_index, RunRole::None)));
+            }
+            is_complete
+        });
+        others.sort_unstable_by_key(|task| task.0);
+        (runs, others)
+    }
+
+    fn get_run_plan(&self, run: &RunTasks) -> &Arc<dunlin_query::SearchPlan> {
+        &self.plans[self.tasks[run.members[0].1].index as usize]
+    }
+
+    /// `None` if the search caches no result, or if its time range cuts the run.
+    fn create_cell_key(&self, run: &RunTasks) -> Option<CellKey> {
+        let (plan, time_range) = (self.get_run_plan(run), run.indexed.get_run().time_range);
+        self.results.filter(|_| plan.get_time_range().covers(time_range))?;
+        let mut hasher = Xxh3::new();
+        plan.get_cache_key(time_range, HitMode::Skip).hash(&mut hasher);
+        for &(_, task_index) in &run.members {
+            let entry = &self.tasks[task_index].entry;
+            (entry.summary.id, get_delete_sequence(entry)).hash(&mut hasher);
+        }
+        Some(CellKey { tenant: self.ticket.get_tenant(), hash: hasher.digest128() })
+    }
+
+    /// Creates the cell if the result cache has the results of all members.
+    fn find_cell(&self, run: &RunTasks) -> Result<Option<Arc<PartialResult>>> {
+        let Some((results, key)) = self.results.zip(self.create_cell_key(run)) else { return Ok(None) };
+        if let Some(result) = self.node.cells.get_cell(&key) {
+            return Ok(Some(result));
+        }
+        let find_result = |&(_, task_index): &(usize, usize)| {
+            let entry = &self.tasks[task_index].entry;
+            results.get(&create_result_key(
+                self.get_run_plan(run),
+                entry,
+                entry.summary.time_range,
+                HitMode::Skip,
+            ))
+        };
+        let Some(parts) = run.members.iter().map(find_result).collect::<Option<Vec<_>>>() else {
+            return Ok(None);
+        };
+        if parts.iter().map(|part| part.get_memory_size()).sum::<usize>()
+            > self.node.cells.get_max_cell_bytes()
+        {
+            return Ok(None);
+        }
+        let mut merged = PartialResult::default();
+        self.ticket.limits.run_step(create_step_options(self.ticket, self.allows_failures), || {
+            parts.iter().try_for_each(|part| merged.merge(part, self.request))
+        })?;
+        let merged = Arc::new(merged);
+        self.node.cells.insert_cell(key, merged.clone());
+        Ok(Some(merged))
+    }
+
+    /// `None` if indexes cannot answer the plan, or if a member's deletes are invalid, which its job reports.
+    fn create_run_search(&self, run: &RunTasks) -> Option<RunSearch> {
+        let plan = Some(self.get_run_plan(run)).filter(|plan| plan.may_search_runs())?;
+        let mut deleted_rows = Vec::new();
+        for &(position, task_index) in &run.members {
+            let deletes = decode_deletes(&self.tasks[task_index].entry).ok()?;
+            deleted_rows.extend(deletes.iter().flatten().map(|row| (position, row)));
+        }
+        Some(RunSearch { indexed: run.indexed.clone(), plan: plan.clone(), deleted_rows })
+    }
+
+    async fn search_run_on_pool(&self, run: &mut RunTasks, search: RunSearch) -> Result<()> {
+        let _slot = self.ticket.acquire_slot(Lane::Pool).await;
+        let (reads, limits) = (self.node.reads.clone(), self.ticket.limits.clone());
+        let search_indexes = move || {
+            (
+                limits
+                    .run_step(StepOptions::default(), || search.search_indexes(&reads, BuildMode::Deferred)),
+                search,
+            )
+        };
+        let (outcome, search) = self.ticket.run_pool_job(search_indexes).await?;
+        self.finish_run(run, search, outcome)
+    }
+
+    fn finish_run(&self, run: &mut RunTasks, search: RunSearch, outcome: Result<RunOutcome>) -> Result<()> {
+        let RunOutcome { result, is_build_due } = match outcome {
+            // The job of the damaged segment reports it.
+            Err(error) if is_segment_failure(&error) => RunOutcome::default(),
+            outcome => outcome?,
+        };
+        if is_build_due {
+            self.start_build(search);
+        }
+        run.role = result.as_ref().map_or(RunRole::AwaitsIndexes, RunRole::from_result);
+        let Some(result) = result else { return Ok(()) };
+        self.node.metrics.executed_runs.inc();
+        self.merge_result(&result, Duration::ZERO)?;
+        if let Some(key) = self.create_cell_key(run) {
+            self.node.cells.insert_cell(key, Arc::new(result));
+        }
+        Ok(())
+    }
+
+    /// A run has at most one build queued or in progress. No search waits for it.
+    fn start_build(&self, search: RunSearch) {
+        let indexed = search.indexed.clone();
+        if indexed.get_run().is_building.swap(true, Ordering::AcqRel) {
+            return;
+        }
+        let (environment, reads, tenant) =
+            (self.node.environment.clone(), self.node.reads.clone(), self.ticket.get_tenant());
+        self.node.environment.spawn_task(async move {
+            // A failed build costs only time.
+            drop(
+                environment
+                    .run_tenant_job(CpuPriority::Background, tenant, move || search.build_indexes(&reads))
+                    .await,
+            );
+            indexed.get_run().is_building.store(false, Ordering::Release);
+        });
+    }
+}
