@@ -11,21 +11,30 @@ use serde::{Deserialize, Serialize};
 
 use crate::{IndexView, ViewRequirement, declare_rpc};
 
-/// Past this, a condition is weakened.
+/// Past these, a condition is weakened.
 const MAX_ALTERNATIVE_COUNT: usize = 64;
-const MAX_ALTERNATIVE_KEY_COUNT: usize = 8;
+const MAX_ALTERNATIVE_TEST_COUNT: usize = 8;
 
-/// Every row that matches a search has all the row keys of one of these alternatives.
+/// See `dunlin_segment::RowKeys`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum KeyTest {
+    Key(u64),
+    /// The bounds with this id overlap the inclusive range.
+    Bounds(u32, [i64; 2]),
+}
+
+/// Every row that matches a search passes all the tests of one of these alternatives.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyCondition(Vec<Vec<u64>>);
+pub struct KeyCondition(Vec<Vec<KeyTest>>);
 
 impl KeyCondition {
-    /// With no `keys`, every row satisfies it.
-    pub fn require_keys(mut keys: Vec<u64>) -> Self {
-        keys.sort_unstable();
-        keys.dedup();
-        keys.truncate(MAX_ALTERNATIVE_KEY_COUNT);
-        Self(vec![keys])
+    /// With no `tests`, every row satisfies it.
+    pub fn require_all(tests: impl IntoIterator<Item = KeyTest>) -> Self {
+        let mut tests = Vec::from_iter(tests);
+        tests.sort_unstable();
+        tests.dedup();
+        tests.truncate(MAX_ALTERNATIVE_TEST_COUNT);
+        Self(vec![tests])
     }
 
     pub fn accept_all() -> Self {
@@ -36,25 +45,50 @@ impl KeyCondition {
         self.0.iter().any(Vec::is_empty)
     }
 
+    /// The key that [`Self::is_satisfied`] tests first.
+    pub fn get_first_key(&self) -> Option<u64> {
+        if let KeyTest::Key(key) = self.0.first()?.first()? { Some(*key) } else { None }
+    }
+
     #[inline]
-    pub fn is_satisfied(&self, has_key: impl Fn(u64) -> bool) -> bool {
-        self.0.iter().any(|keys| keys.iter().all(|key| has_key(*key)))
+    pub fn is_satisfied(
+        &self,
+        has_key: impl Fn(u64) -> bool,
+        find_bounds: impl Fn(u32) -> Option<[i64; 2]>,
+    ) -> bool {
+        let is_passed = |test: &KeyTest| match *test {
+            KeyTest::Key(key) => has_key(key),
+            KeyTest::Bounds(id, [start, end]) => {
+                find_bounds(id).is_some_and(|[min, max]| min <= end && max >= start)
+            }
+        };
+        self.0.iter().any(|tests| tests.iter().all(is_passed))
+    }
+
+    fn covers_alternative(&self, other_tests: &[KeyTest]) -> bool {
+        self.0.iter().any(|tests| tests.iter().all(|test| other_tests.contains(test)))
     }
 
     /// Whether every row that satisfies `other` satisfies `self`. It may be false although that is so.
     pub fn covers_condition(&self, other: &Self) -> bool {
-        other.0.iter().all(|keys| self.is_satisfied(|key| keys.contains(&key)))
+        other.0.iter().all(|tests| self.covers_alternative(tests))
     }
 
     /// With no `conditions`, no row satisfies it.
     pub fn create_union(conditions: impl IntoIterator<Item = Self>) -> Self {
         let mut union = Self(Vec::new());
-        for keys in conditions.into_iter().flat_map(|condition| condition.0) {
-            if !union.is_satisfied(|key| keys.contains(&key)) {
-                union.0.retain(|other| !keys.iter().all(|key| other.contains(key)));
-                union.0.push(keys);
+        for tests in conditions.into_iter().flat_map(|condition| condition.0) {
+            if !union.covers_alternative(&tests) {
+                union.0.retain(|other| !tests.iter().all(|test| other.contains(test)));
+                union.0.push(tests);
             }
-            if union.accepts_all() || union.0.len() > MAX_ALTERNATIVE_COUNT {
+            // Each round drops a test of every alternative, until few enough differ.
+            while union.0.len() > MAX_ALTERNATIVE_COUNT {
+                union.0.iter_mut().for_each(|tests| _ = tests.pop());
+                union.0.sort_unstable();
+                union.0.dedup();
+            }
+            if union.accepts_all() {
                 return Self::accept_all();
             }
         }
@@ -67,7 +101,7 @@ impl KeyCondition {
         }
         let pairs =
             self.0.iter().flat_map(|left| other.0.iter().map(move |right| [&left[..], right].concat()));
-        Self::create_union(pairs.map(Self::require_keys))
+        Self::create_union(pairs.map(Self::require_all))
     }
 }
 
@@ -99,6 +133,8 @@ pub struct ShardSetView {
     pub sequence: SequenceNumber,
     /// Those that differ from `known_versions`, each with its position in the request.
     pub changes: Vec<(u32, IndexView)>,
+    /// See `ShardView::stale_age`.
+    pub stale_age: Option<std::time::Duration>,
 }
 
 declare_rpc!(125, SetViewRequest => Vec<Result<ShardSetView, Error>>, max_inline_response_bytes = 256 << 10);

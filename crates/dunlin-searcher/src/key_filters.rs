@@ -6,11 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use dunlin_core::{Result, TimeRange};
 use dunlin_protocol::{IndexMetadata, declare_rpc};
 use dunlin_query::SearchRequest;
 use dunlin_scheduler::{InlineSlot, SearchClass, Ticket};
+use dunlin_segment::KeyFilter;
 use dunlin_views::Snapshot;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -34,11 +34,11 @@ pub(crate) struct KeyFilterRequest {
 }
 
 // For each task, `None` if its segment cannot be read.
-declare_rpc!(330, KeyFilterRequest => Reply<Vec<Option<Bytes>>>);
+declare_rpc!(330, KeyFilterRequest => Reply<Vec<Option<KeyFilter>>>);
 
 struct FilterBuild<'a> {
     node: &'a SearcherNode,
-    filters: Mutex<Vec<Option<Bytes>>>,
+    filters: Mutex<Vec<Option<KeyFilter>>>,
 }
 
 impl SegmentOperation for FilterBuild<'_> {
@@ -58,7 +58,7 @@ impl SegmentOperation for FilterBuild<'_> {
                 reader.build_key_filter(chunks)
             }) {
                 Ok(None) => blocked.push(job),
-                result => self.filters.lock()[job.task_index] = result.ok().flatten().map(Bytes::from),
+                result => self.filters.lock()[job.task_index] = result.ok().flatten(),
             }
         }
         Ok(blocked)
@@ -69,7 +69,7 @@ impl SearcherNode {
     pub(crate) async fn serve_key_filter_request(
         self: Arc<Self>,
         request: KeyFilterRequest,
-    ) -> Result<Vec<Option<Bytes>>> {
+    ) -> Result<Vec<Option<KeyFilter>>> {
         let shared_ticket = Arc::new(self.admit_from_header(&request.header)?);
         let (node, ticket) = (self.clone(), shared_ticket.clone());
         let build_filters = async move {
@@ -116,9 +116,9 @@ impl SearcherNode {
                     let reply = client.call(&member.rpc_address, &request, REQUEST_TIMEOUT).await;
                     let Ok(Reply { body: Ok(filters), .. }) = reply else { return };
                     for (task, filter) in tasks.iter().zip(filters) {
-                        filter.into_iter().for_each(|filter| {
-                            views.insert_key_filter(task.entry.summary.id, filter.to_vec())
-                        });
+                        filter
+                            .into_iter()
+                            .for_each(|filter| views.insert_key_filter(task.entry.summary.id, filter));
                     }
                 }
             });

@@ -209,12 +209,11 @@ impl RootSearch<'_> {
             }
         }
         let mut restart_count = 0;
-        // The last restarts need committed views, which sets do not have. Nor do they have stale ones.
+        // The last restarts need committed views, which sets do not have.
         while self.indexes.len() >= self.node.config.min_set_index_count
-            && self.options.get_view_requirement() != ViewRequirement::Available
             && restart_count < COMMITTED_RESTART_COUNT
         {
-            match Box::pin(self.search_by_set()).await {
+            match Box::pin(self.search_by_set(restart_count)).await {
                 Err(error) if error.kind == ErrorKind::SegmentUnavailable => {
                     self.wait_for_restart(&mut restart_count).await
                 }

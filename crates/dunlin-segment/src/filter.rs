@@ -82,7 +82,7 @@ pub(crate) fn hash_number(number: Number) -> Option<u64> {
 }
 
 /// Removes most repetitions from `hashes[start..]`, since a filter's size follows its number of hashes.
-pub(crate) fn remove_repeated_hashes(hashes: &mut Vec<u64>, start: usize) {
+pub fn remove_repeated_hashes(hashes: &mut Vec<u64>, start: usize) {
     let slot_count = (2 * (hashes.len() - start)).next_power_of_two().min(1 << 14);
     // A direct-mapped cache of indexes in `hashes`, each of a hash that was kept.
     let (mut kept_indexes, mut end) = (vec![u32::MAX; slot_count], start);

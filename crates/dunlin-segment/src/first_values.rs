@@ -73,29 +73,34 @@ pub fn record_first_values<'a>(
     mapping: &Mapping,
     rows: impl IntoIterator<Item = (&'a [u8], Timestamp)>,
 ) -> Result<FirstValues> {
-    inspect_first_values(known, mapping, rows, |_| ())
+    inspect_first_values(known, mapping, rows, |_, _| ())
 }
 
-/// As [`record_first_values`], and also calls `visit_string` with each string of `rows`.
+/// As [`record_first_values`], and also calls `visit_scalar` with each value of `rows`.
 pub fn inspect_first_values<'a>(
     known: &FirstValues,
     mapping: &Mapping,
     rows: impl IntoIterator<Item = (&'a [u8], Timestamp)>,
-    mut visit_string: impl FnMut(&str),
+    mut visit_scalar: impl FnMut(&str, Scalar),
 ) -> Result<FirstValues> {
     let known_kinds = known.get_kinds();
     let (mut path_count, mut is_truncated) = (known_kinds.count_paths(), known_kinds.is_truncated());
     // Only values that change the table are kept, so the memory does not grow with `rows`.
     let (mut changed_kinds, mut values) = (HashMap::<String, PathKind>::default(), Vec::new());
+    // Where the earlier row's scalars were in `known_kinds`. Most rows have the same paths in the same order.
+    let mut positions = [0; 64];
     for (source, arrival_time) in rows.into_iter().filter(|(source, _)| !source.is_empty()) {
-        visit_scalars(source, |path, Scalar { text, is_string }| {
-            if is_string {
-                visit_string(text);
-            }
+        let mut scalar_number = 0;
+        visit_scalars(source, |path, scalar @ Scalar { text, is_string }| {
+            visit_scalar(path, scalar);
+            scalar_number += 1;
             if path == TIMESTAMP_FIELD || is_truncated && path.len() > MAX_STORED_PATH_BYTES {
                 return;
             }
-            let current = changed_kinds.get(path).copied().or_else(|| known_kinds.find_kind(path));
+            let current = changed_kinds.get(path).copied().or_else(|| {
+                let position = &mut positions[scalar_number % positions.len()];
+                known_kinds.seek_kind(path.as_bytes(), position).inspect(|_| *position -= 1)
+            });
             let is_storable = current.is_some()
                 || path_count < MAX_STORED_PATH_COUNT && path.len() <= MAX_STORED_PATH_BYTES;
             if !is_storable && std::mem::replace(&mut is_truncated, true) {

@@ -46,7 +46,7 @@ pub use document::{
     has_day_suffix, parse_timestamp, starts_like_date, validate_document, validate_document_with_format,
 };
 pub use dunlin_json::{parse_large_integer_part, scan_string, unescape_string};
-pub use filter::{FilterProbe, hash_client_id};
+pub use filter::{FilterProbe, hash_client_id, remove_repeated_hashes};
 pub use first_values::{
     NovelRows, classify_string, inspect_first_values, load_detection_format, parse_iso_date,
     parse_template_date, record_first_values,
@@ -60,4 +60,6 @@ pub use raw_members::{decode_raw_key, list_first_raw_members, list_raw_members};
 pub use read::{
     ColumnId, ColumnInfo, FetchedRow, NumberTexts, RowGroup, RowMetadata, SegmentReader, verify_segment,
 };
-pub use row_keys::{append_string_keys, append_token_keys, may_have_key};
+pub use row_keys::{
+    KeyFilter, NumberBounds, PathHash, RowKeys, append_string_keys, append_token_keys, extend_bounds,
+};

@@ -1,14 +1,20 @@
-//! Row keys: hashes of the identifiers and words in strings, by which a search of many indexes skips buffered rows and
-//! segments that store no identifier filter. They are never stored. See `journal/wide-searches.md`.
+//! Row keys and number bounds, by which a search of many indexes skips buffered rows and segments that store no identifier
+//! filter. They are never stored. See `journal/wide-searches.md`.
 //!
-//! A key is the hash of a maximal run of ASCII letters and digits in a token, if that run is long enough.
+//! A key is the hash of a maximal run of ASCII letters and digits in a token, if that run is long enough. A path also has a
+//! key for its quoted numbers, and one for its other strings and its booleans.
 //!
-//! Invariant: a string has every key of each of its tokens, and of each fragment that matches in it.
+//! Invariants: a string has every key of each of its tokens, and of each fragment that matches in it. A path's bounds
+//! include its plain and its quoted numbers.
 
+use dunlin_core::HashMap;
+use dunlin_json::Scalar;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::filter::{compute_block_bits, may_contain};
-use crate::{ChunkSource, MAX_TOKEN_CHARACTERS, MissingChunks, ReadResult, SegmentReader};
+use crate::kernels::prefetch_elements;
+use crate::{ChunkSource, MAX_TOKEN_CHARACTERS, MissingChunks, Number, ReadResult, SegmentReader, ValueType};
 
 /// Shorter runs with a digit include the fields of dates and addresses, which most rows have.
 const MIN_IDENTIFIER_BYTES: usize = 6;
@@ -46,40 +52,146 @@ pub fn append_string_keys(text: &str, keys: &mut Vec<u64>) {
     }
 }
 
-fn select_block(key: u64, block_count: usize) -> usize {
-    (((key >> 32) * block_count as u64) >> 32) as usize
+/// Identifies a path in keys and bounds. Two paths with one hash only share theirs.
+#[derive(Clone, Copy)]
+pub struct PathHash(u64);
+
+impl PathHash {
+    pub fn new(path: &str) -> Self {
+        Self(xxh3_64(path.as_bytes()))
+    }
+
+    pub fn get_bounds_id(self) -> u32 {
+        self.0 as u32
+    }
+
+    pub fn get_quoted_number_key(self) -> u64 {
+        self.0.rotate_left(21)
+    }
+
+    /// For a boolean, or a string that spells no number.
+    pub fn get_text_key(self) -> u64 {
+        !self.0
+    }
 }
 
-/// False if the Bloom `filter`, a result of [`SegmentReader::build_key_filter`], lacks `key`.
-#[inline]
-pub fn may_have_key(filter: &[u8], key: u64) -> bool {
-    let blocks = filter.as_chunks::<BLOCK_BYTES>().0;
-    blocks.get(select_block(key, blocks.len())).is_none_or(|block| may_contain(block, key))
+/// The least and the greatest of some numbers, rounded outward and saturated.
+pub type NumberBounds = [i64; 2];
+
+/// The keys and bounds of some rows.
+#[derive(Default)]
+pub struct RowKeys {
+    /// In no order, and with repetitions.
+    pub keys: Vec<u64>,
+    /// By [`PathHash::get_bounds_id`].
+    pub bounds: HashMap<u32, NumberBounds>,
 }
 
-impl SegmentReader {
-    /// A Bloom filter of the keys of every string, with 2 bytes for each and about 0.13% false positives.
-    pub fn build_key_filter(&self, source: &dyn ChunkSource) -> ReadResult<Vec<u8>> {
-        let (mut keys, mut buffer, mut missing) = (Vec::new(), Vec::new(), MissingChunks::default());
-        for group in (0..self.get_group_count()).map(|index| self.get_group(index, source)) {
-            for column in self.list_columns() {
-                let Some(Some(strings)) = missing.record(group.read_strings(column.id))? else { continue };
-                for ordinal in 0..strings.get_entry_count() {
-                    append_string_keys(strings.get_entry(ordinal, &mut buffer), &mut keys);
-                }
-            }
+pub fn extend_bounds(bounds: &mut HashMap<u32, NumberBounds>, id: u32, [min, max]: NumberBounds) {
+    let known = bounds.entry(id).or_insert([min, max]);
+    *known = [known[0].min(min), known[1].max(max)];
+}
+
+impl RowKeys {
+    pub fn add_scalar(&mut self, path: &str, Scalar { text, is_string }: Scalar) {
+        match (PathHash::new(path), is_string) {
+            (path, true) => self.add_string(path, text),
+            (path, false) => match text.parse() {
+                Ok(number) => self.add_number(path, number),
+                Err(_) => self.keys.push(path.get_text_key()),
+            },
         }
-        missing.into_result()?;
+    }
+
+    fn add_number(&mut self, path: PathHash, number: f64) {
+        extend_bounds(&mut self.bounds, path.get_bounds_id(), [number.floor() as i64, number.ceil() as i64]);
+    }
+
+    fn add_string(&mut self, path: PathHash, text: &str) {
+        append_string_keys(text, &mut self.keys);
+        match text.parse().ok().filter(|number: &f64| number.is_finite()) {
+            Some(number) => {
+                self.keys.push(path.get_quoted_number_key());
+                self.add_number(path, number);
+            }
+            None => self.keys.push(path.get_text_key()),
+        }
+    }
+}
+
+/// The bounds of a segment, and a Bloom filter with 2 bytes for each key and about 0.13% false positives.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KeyFilter {
+    blocks: Box<[[u8; BLOCK_BYTES]]>,
+    /// Ascending.
+    bounds: Box<[(u32, NumberBounds)]>,
+}
+
+impl KeyFilter {
+    fn new(RowKeys { mut keys, bounds }: RowKeys) -> Self {
         keys.sort_unstable();
         keys.dedup();
-        let mut filter = vec![0; keys.len().div_ceil(KEYS_PER_BLOCK).max(1) * BLOCK_BYTES];
-        let blocks = filter.as_chunks_mut::<BLOCK_BYTES>().0;
+        let blocks = vec![[0; BLOCK_BYTES]; keys.len().div_ceil(KEYS_PER_BLOCK).max(1)].into();
+        let mut filter = Self { blocks, bounds: bounds.into_iter().collect() };
+        filter.bounds.sort_unstable();
         for key in keys {
-            let words = blocks[select_block(key, blocks.len())].as_chunks_mut().0;
+            let words = filter.blocks[filter.select_block(key)].as_chunks_mut().0;
             for (word, bit) in words.iter_mut().zip(compute_block_bits(key)) {
                 *word = (u32::from_le_bytes(*word) | bit).to_le_bytes();
             }
         }
-        Ok(filter)
+        filter
+    }
+
+    #[inline]
+    fn select_block(&self, key: u64) -> usize {
+        (((key >> 32) * self.blocks.len() as u64) >> 32) as usize
+    }
+
+    #[inline]
+    pub fn prefetch_key(&self, key: u64) {
+        self.blocks.get(self.select_block(key)).into_iter().for_each(|block| prefetch_elements(block));
+    }
+
+    #[inline]
+    pub fn may_have_key(&self, key: u64) -> bool {
+        self.blocks.get(self.select_block(key)).is_none_or(|block| may_contain(block, key))
+    }
+
+    pub fn find_bounds(&self, id: u32) -> Option<NumberBounds> {
+        Some(self.bounds[self.bounds.binary_search_by_key(&id, |entry| entry.0).ok()?].1)
+    }
+
+    pub fn get_heap_size(&self) -> usize {
+        size_of_val(&*self.blocks) + size_of_val(&*self.bounds)
+    }
+}
+
+impl SegmentReader {
+    /// Covers deleted rows too.
+    pub fn build_key_filter(&self, source: &dyn ChunkSource) -> ReadResult<KeyFilter> {
+        let (mut keys, mut buffer, mut missing) = (RowKeys::default(), Vec::new(), MissingChunks::default());
+        for group in (0..self.get_group_count()).map(|index| self.get_group(index, source)) {
+            for column in self.list_columns() {
+                let path = PathHash::new(column.path);
+                if column.value_type == ValueType::String {
+                    let Some(Some(strings)) = missing.record(group.read_strings(column.id))? else {
+                        continue;
+                    };
+                    for ordinal in 0..strings.get_entry_count() {
+                        keys.add_string(path, strings.get_entry(ordinal, &mut buffer));
+                    }
+                    continue;
+                }
+                let Some(Some(numbers)) = missing.record(group.read_numbers(column.id))? else { continue };
+                for key in [0, numbers.get_max_key()] {
+                    match numbers.decode_key(key) {
+                        Number::Boolean(_) => keys.keys.push(path.get_text_key()),
+                        number => keys.add_number(path, number.to_f64()),
+                    }
+                }
+            }
+        }
+        missing.into_result().map(|()| KeyFilter::new(keys))
     }
 }

@@ -11,11 +11,12 @@ use std::time::Duration;
 use dunlin_core::{CpuPriority, IndexUuid, MonotonicTime, Result, SequenceNumber};
 use dunlin_protocol::{SetViewRequest, ShardSetRequest, ShardSetView};
 use dunlin_schema::{FirstValues, Mapping};
-use dunlin_segment::{append_string_keys, inspect_first_values};
+use dunlin_segment::{inspect_first_values, remove_repeated_hashes};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Shard;
 use super::refresh::{PREBUILD_BYTES, Urgency};
+use crate::node::create_not_owner_error;
 use crate::state::index::BufferedWrites;
 use crate::state::views::sets::{KeyUpdate, PendingWork};
 
@@ -50,11 +51,13 @@ impl KeyJob {
             let rows = record.get_writes().rows.iter().filter(|row| row.sequence > update.start_sequence);
             rows.map(|row| (record.get_bytes(&row.source), record.get_arrival_time(row)))
         });
-        if inspect_first_values(&first_values, &mapping, rows, |text| append_string_keys(text, keys))?
+        if inspect_first_values(&first_values, &mapping, rows, |path, scalar| keys.add_scalar(path, scalar))?
             != first_values
         {
             update.keys = None;
         }
+        // The views' lock is held while the keys are added.
+        update.keys.iter_mut().for_each(|keys| remove_repeated_hashes(&mut keys.keys, 0));
         Ok(update)
     }
 }
@@ -68,16 +71,39 @@ impl Shard {
         if self.views.lock().history_end.is_some_and(|end| check.start_time <= end) {
             self.wait_for_history().await?;
         }
-        let arrival_time = self.node.get_time();
-        self.confirm_lease_at(arrival_time).await?;
-        if !self.is_visible(&self.views.lock(), request.requirement, check.minimum_sequence, arrival_time) {
-            self.reveal_sequence(check.minimum_sequence, arrival_time).await?;
-        }
+        let confirmed_view = async {
+            let arrival_time = self.node.get_time();
+            self.confirm_lease_at(arrival_time).await?;
+            if !self.is_visible(&self.views.lock(), request.requirement, check.minimum_sequence, arrival_time)
+            {
+                self.reveal_sequence(check.minimum_sequence, arrival_time).await?;
+            }
+            let view = self.prepare_set_view(request, check).await?;
+            // As in `refresh_view`.
+            self.confirm_lease_at(self.node.get_time()).await.map(|()| view)
+        };
+        let stale_view = async {
+            self.reveal_stale_sequence(check.minimum_sequence).await?;
+            let view_time = self.log.get_last_confirmation_time().min(self.views.lock().complete_time);
+            let view = self.prepare_set_view(request, check).await?;
+            Ok(ShardSetView { stale_age: Some(self.node.get_time() - view_time), ..view })
+        };
+        self.select_view(request.requirement, confirmed_view, stale_view).await
+    }
+
+    /// The view at the visible sequence number.
+    async fn prepare_set_view(
+        self: &Arc<Self>,
+        request: &SetViewRequest,
+        check: &ShardSetRequest,
+    ) -> Result<ShardSetView> {
         let (mut refresh_count, mut key_permit) = (0, None);
         loop {
             let result = self.views.lock().create_set_view(check, &request.condition, self.node.get_time());
-            // As in `refresh_view`.
-            self.confirm_lease_at(self.node.get_time()).await?;
+            // A release advances past the durable sequence number, after it has stopped serving.
+            if !self.is_serving() {
+                return Err(create_not_owner_error(self.id));
+            }
             let PendingWork { unknown_indexes, stale_indexes } = match result {
                 Ok(view) => return Ok(view),
                 Err(work) => work,

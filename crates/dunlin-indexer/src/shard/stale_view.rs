@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_core::limits::OWNERSHIP_LEASE;
-use dunlin_core::{Result, format_error};
+use dunlin_core::{Result, SequenceNumber, format_error};
 use dunlin_protocol::{ShardView, ShardViewRequest};
 
 use super::Shard;
@@ -26,17 +26,20 @@ impl Shard {
         }
     }
 
-    /// The view at the visible sequence number, which is at least `request.minimum_sequence`.
-    pub(super) async fn get_stale_view(self: &Arc<Self>, request: &ShardViewRequest) -> Result<ShardView> {
-        if request.minimum_sequence > self.get_durable_sequence() {
+    pub(super) async fn reveal_stale_sequence(&self, minimum_sequence: SequenceNumber) -> Result<()> {
+        if minimum_sequence > self.get_durable_sequence() {
             return Err(format_error!(
                 Unavailable,
-                "the owner of shard {} cannot reach the object store, and lacks sequence number {}",
-                self.id,
-                request.minimum_sequence
+                "the owner of shard {} cannot reach the object store, and lacks sequence number {minimum_sequence}",
+                self.id
             ));
         }
-        self.wait_until_visible(request.minimum_sequence).await?;
+        self.wait_until_visible(minimum_sequence).await
+    }
+
+    /// The view at the visible sequence number, which is at least `request.minimum_sequence`.
+    pub(super) async fn get_stale_view(self: &Arc<Self>, request: &ShardViewRequest) -> Result<ShardView> {
+        self.reveal_stale_sequence(request.minimum_sequence).await?;
         self.views.lock().record_searches(&request.indexes, self.node.get_time());
         loop {
             let confirmation_time = self.log.get_last_confirmation_time();

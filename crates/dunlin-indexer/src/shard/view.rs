@@ -17,18 +17,27 @@ impl Shard {
         if self.views.lock().needs_history(&request.indexes) {
             Box::pin(self.wait_for_history()).await?;
         }
-        if request.requirement != ViewRequirement::Available {
-            return self.get_confirmed_view(request).await;
-        }
+        let stale_view = async { Box::pin(self.get_stale_view(request)).await };
+        self.select_view(request.requirement, self.get_confirmed_view(request), stale_view).await
+    }
+
+    /// Awaits `stale_view` instead of `confirmed_view` if `requirement` allows it and the ownership lease ends first.
+    pub(super) async fn select_view<T>(
+        &self,
+        requirement: ViewRequirement,
+        confirmed_view: impl Future<Output = Result<T>>,
+        stale_view: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let allows_stale = requirement == ViewRequirement::Available;
         tokio::select! {
             biased;
-            result = self.get_confirmed_view(request) => match result {
-                Err(_) if self.get_unconfirmed_age().is_some() => {}
+            result = confirmed_view => match result {
+                Err(_) if allows_stale && self.get_unconfirmed_age().is_some() => {}
                 result => return result,
             },
-            () = self.wait_for_lease_end() => {}
+            () = self.wait_for_lease_end(), if allows_stale => {}
         }
-        Box::pin(self.get_stale_view(request)).await
+        stale_view.await
     }
 
     async fn get_confirmed_view(self: &Arc<Self>, request: &ShardViewRequest) -> Result<ShardView> {

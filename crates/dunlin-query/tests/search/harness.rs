@@ -263,7 +263,7 @@ pub fn run_search<'a>(
         // As in a search of many indexes.
         if !is_plain && !condition.accepts_all() {
             let filter = segment.reader.build_key_filter(&segment.built.bytes)?;
-            if !condition.is_satisfied(|key| dunlin_segment::may_have_key(&filter, key)) {
+            if !condition.is_satisfied(|key| filter.may_have_key(key), |id| filter.find_bounds(id)) {
                 continue;
             }
         }

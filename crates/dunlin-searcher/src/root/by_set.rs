@@ -7,13 +7,13 @@
 use std::sync::Arc;
 
 use dunlin_core::{ErrorKind, Result, TimeRange};
-use dunlin_protocol::{KeyCondition, ViewRequirement};
+use dunlin_protocol::KeyCondition;
 use dunlin_query::{BoundRequest, SearchPlan};
 use dunlin_scheduler::Phase;
 use dunlin_schema::FieldKinds;
 use dunlin_views::{Resolved, SetCheck, SetSelection};
 
-use super::RootSearch;
+use super::{MAX_STALE_RESTART_COUNT, RootSearch};
 use crate::SearchResponse;
 use crate::leaf::create_step_options;
 
@@ -49,7 +49,7 @@ impl RootSearch<'_> {
     }
 
     /// Fails with `SegmentUnavailable` rather than leave out a segment that a new view would replace.
-    pub(super) async fn search_by_set(&self) -> Result<Resolved<(SearchResponse, u32)>> {
+    pub(super) async fn search_by_set(&self, restart_count: u32) -> Result<Resolved<(SearchResponse, u32)>> {
         let RootSearch { node, ticket, indexes, options, .. } = *self;
         let mut start_time =
             if self.request.needs_term_listing() { TimeRange::ALL } else { self.time_range }.start;
@@ -60,11 +60,7 @@ impl RootSearch<'_> {
             let check = SetCheck {
                 tenant: ticket.get_tenant(),
                 session: &options.session,
-                requirement: if options.wait_for_writes {
-                    ViewRequirement::Acknowledged
-                } else {
-                    ViewRequirement::Recent
-                },
+                requirement: options.get_view_requirement(),
                 condition: &condition,
                 timeout: self.compute_view_timeout(),
             };
@@ -83,9 +79,11 @@ impl RootSearch<'_> {
                     if search.request.needs_term_listing() { TimeRange::ALL } else { search.time_range };
                 let SetSelection { snapshot, unfiltered, pair_count } =
                     set.select_segments(&binding.condition, time_range);
+                let may_restart = restart_count < MAX_STALE_RESTART_COUNT
+                    || snapshot.parts.iter().all(|part| part.stale_age.is_none());
                 node.start_filter_builds(ticket, indexes, &unfiltered, search.request);
                 let (response, call_count) =
-                    search.search_snapshot(&snapshot, &binding.stored_kinds, true).await?;
+                    search.search_snapshot(&snapshot, &binding.stored_kinds, may_restart).await?;
                 return Ok(Resolved::Current((
                     SearchResponse { shard_count: pair_count, ..response },
                     call_count,

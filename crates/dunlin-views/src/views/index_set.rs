@@ -17,7 +17,7 @@ use dunlin_protocol::{
     ShardViewRequest, ViewRequirement,
 };
 use dunlin_schema::{FieldKinds, FirstValues};
-use dunlin_segment::may_have_key;
+use dunlin_segment::KeyFilter;
 use futures::future::{join_all, select_all};
 use parking_lot::Mutex;
 
@@ -34,6 +34,10 @@ const SET_RETENTION: Duration = Duration::from_secs(600);
 const FILTERED_SPAN: Timestamp = 65 * MINUTE;
 /// An owner that answers may need this long for the buffers of a first check.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(20);
+/// A check that takes longer also probes its owner, at this interval.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Replaces it for a shard that is known to give no confirmed view.
+const OUTAGE_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// One index on one shard.
@@ -114,6 +118,7 @@ struct SetShard {
     view: Option<Arc<ShardSet>>,
     sequence: SequenceNumber,
     failure: Option<Error>,
+    stale_age: Option<Duration>,
 }
 
 impl SetShard {
@@ -144,7 +149,7 @@ pub struct IndexSet<'a> {
 
 /// The segments that a search must read.
 pub struct SetSelection {
-    /// Has a part only for an index with such a segment, or on a shard that gave no view.
+    /// Has a part only for an index with such a segment, or on a shard that gave no confirmed view.
     pub snapshot: Snapshot,
     /// Those of them that should get a key filter.
     pub unfiltered: Snapshot,
@@ -185,6 +190,7 @@ impl ViewCache {
                 view,
                 sequence: sequence.unwrap_or_default(),
                 failure: None,
+                stale_age: None,
             }
         };
         let shards =
@@ -197,8 +203,7 @@ impl ViewCache {
         self.sets.filters.count_bytes() < self.sets.capacity_bytes / 2
     }
 
-    /// `filter` is a result of `SegmentReader::build_key_filter`.
-    pub fn insert_key_filter(&self, segment: SegmentId, filter: Vec<u8>) {
+    pub fn insert_key_filter(&self, segment: SegmentId, filter: KeyFilter) {
         if let Some(slot) = self.sets.filters.find_slot(segment).filter(|_| self.accepts_key_filters()) {
             slot.set_filter(filter);
         }
@@ -337,15 +342,37 @@ impl ViewCache {
         let timeout = deadline - self.environment.get_monotonic_time();
         let changes =
             shards.iter().map(|shard| Box::pin(membership.wait_for_owner_change(shard.key.0, owner.id)));
+        let probes = async {
+            loop {
+                let is_outage = !self.checker.get_outage_duration(first_shard).is_zero();
+                let interval = if is_outage { OUTAGE_PROBE_INTERVAL } else { PROBE_INTERVAL };
+                self.environment.sleep(interval).await;
+                if let Err(error) = self.probe_shard(first_shard, check, VIEW_TIMEOUT - interval).await {
+                    return error;
+                }
+            }
+        };
         let views = tokio::select! {
             biased;
             views = membership.read_from_indexer(&owner, &request, timeout) => views?,
+            error = probes => return Err(error),
             _ = select_all(changes) => return Err(format_error!(NotOwner, "shard {first_shard} is changing owners")),
         };
         match views.len() == shards.len() {
             true => Ok(views),
             false => Err(format_error!(Internal, "{} views answer {} checks", views.len(), shards.len())),
         }
+    }
+
+    /// Succeeds once `shard` gives a view without indexes. It is parked during an outage, as any search is.
+    async fn probe_shard(&self, shard: ShardId, check: &SetCheck<'_>, timeout: Duration) -> Result<()> {
+        let (class, requirement) = match check.requirement {
+            ViewRequirement::Available => (CheckClass::AllowsStale, ViewRequirement::Available),
+            _ => (CheckClass::MayRefresh, ViewRequirement::Recent),
+        };
+        let probe =
+            ShardViewRequest { shard, minimum_sequence: SequenceNumber(0), requirement, indexes: Vec::new() };
+        self.checker.check_shard(class, &probe, timeout).await.map(drop)
     }
 
     /// Repeats the check of `shard` after `result`, waiting through a failover as any search does.
@@ -356,12 +383,6 @@ impl ViewCache {
         start_time: MonotonicTime,
         mut result: Result<ShardSetView>,
     ) -> Result<ShardSetView> {
-        let probe = ShardViewRequest {
-            shard: shard.key.0,
-            minimum_sequence: SequenceNumber(0),
-            requirement: ViewRequirement::Recent,
-            indexes: Vec::new(),
-        };
         let mut delay = Duration::ZERO;
         while let Err(error) = &result
             && matches!(error.kind, ErrorKind::NotOwner | ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)
@@ -375,7 +396,7 @@ impl ViewCache {
                     elapsed.as_millis()
                 ));
             };
-            self.checker.check_shard(CheckClass::MayRefresh, &probe, timeout).await?;
+            self.probe_shard(shard.key.0, check, timeout).await?;
             let views =
                 self.send_set_check(&[shard], check, start_time + check.timeout.min(CHECK_TIMEOUT)).await;
             (result, delay) = (views.and_then(|mut views| views.remove(0)), delay + RETRY_DELAY);
@@ -428,7 +449,7 @@ impl IndexSet<'_> {
         for (number, result) in join_all(batches.into_values().map(check_batch)).await.into_iter().flatten() {
             let shard = &mut self.shards[number];
             let is_large = result.as_ref().is_ok_and(|view| view.changes.len() > 256);
-            shard.failure = None;
+            (shard.failure, shard.stale_age) = (None, result.as_ref().ok().and_then(|view| view.stale_age));
             match result.and_then(|view| cache.apply_set_view(shard, view)) {
                 Ok(Ok(has_new_values)) => has_new_kinds |= has_new_values,
                 Ok(Err(deleted)) => stale_indexes
@@ -458,7 +479,7 @@ impl IndexSet<'_> {
     pub fn select_segments(&self, condition: &KeyCondition, time_range: TimeRange) -> SetSelection {
         let (mut snapshot, mut unfiltered, mut pair_count) = (Snapshot::default(), Snapshot::default(), 0);
         let uses_filters = !condition.accepts_all();
-        let (mut selected, mut missing) = (Vec::new(), Vec::new());
+        let (mut selected, mut missing, mut filters) = (Vec::new(), Vec::new(), Vec::new());
         for shard in &self.shards {
             pair_count += shard.positions.len() as u32;
             snapshot.sequences.advance_shard(shard.key.0, shard.sequence);
@@ -470,29 +491,38 @@ impl IndexSet<'_> {
                         .map(|index| SnapshotPart::from_failure(*index, shard.key.0, error)),
                 );
             }
+            // Each pass is a short loop, in which the cache misses overlap.
+            filters.clear();
+            if uses_filters {
+                let slots: Vec<_> =
+                    shard.list_parts().flat_map(|(_, part)| &part.slots).map(Option::as_deref).collect();
+                filters.extend(slots.into_iter().map(|slot| slot.map(FilterSlot::get_filter)));
+            }
+            if let Some(key) = condition.get_first_key() {
+                filters.iter().flatten().flatten().for_each(|filter| filter.prefetch_key(key));
+            }
+            let mut filters = filters.iter().copied();
             for (index, part) in shard.list_parts() {
-                for (position, slot) in part.slots.iter().enumerate() {
-                    let filter = slot.as_ref().filter(|_| uses_filters).map(|slot| slot.get_filter());
-                    let may_match = filter
-                        .flatten()
-                        .is_none_or(|filter| condition.is_satisfied(|key| may_have_key(filter, key)));
+                for position in 0..part.slots.len() {
+                    let filter = filters.next().flatten();
+                    let may_match = filter.flatten().is_none_or(|filter| {
+                        condition.is_satisfied(|key| filter.may_have_key(key), |id| filter.find_bounds(id))
+                    });
                     if may_match && part.segments[position].summary.time_range.overlaps(time_range) {
                         selected.push(part.segments[position].clone());
-                        missing.extend((filter == Some(None)).then(|| part.segments[position].clone()));
+                        missing.extend(matches!(filter, Some(None)).then(|| part.segments[position].clone()));
                     }
                 }
-                for (snapshot, entries) in [(&mut snapshot, &mut selected), (&mut unfiltered, &mut missing)] {
-                    if !entries.is_empty() {
-                        snapshot.parts.push(SnapshotPart {
-                            selected: Some(entries.drain(..).collect()),
-                            ..SnapshotPart::new(
-                                index,
-                                shard.key.0,
-                                part.segments.clone(),
-                                part.first_values.clone(),
-                            )
-                        });
-                    }
+                let create_part = |entries: &mut Vec<_>| SnapshotPart {
+                    selected: Some(entries.drain(..).collect()),
+                    stale_age: shard.stale_age,
+                    ..SnapshotPart::new(index, shard.key.0, part.segments.clone(), part.first_values.clone())
+                };
+                if !selected.is_empty() || shard.stale_age.is_some() {
+                    snapshot.parts.push(create_part(&mut selected));
+                }
+                if !missing.is_empty() {
+                    unfiltered.parts.push(create_part(&mut missing));
                 }
             }
         }

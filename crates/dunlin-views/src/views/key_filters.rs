@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use dunlin_core::{HashMap, SegmentId};
+use dunlin_segment::KeyFilter;
 use parking_lot::Mutex;
 
 #[derive(Default)]
@@ -17,7 +18,7 @@ pub(super) struct KeyFilters {
 
 /// Empty until a leaf has built the filter.
 pub(super) struct FilterSlot {
-    filter: OnceLock<Box<[u8]>>,
+    filter: OnceLock<KeyFilter>,
     segment: SegmentId,
     filters: Arc<KeyFilters>,
 }
@@ -43,21 +44,23 @@ impl KeyFilters {
 }
 
 impl FilterSlot {
-    pub(super) fn get_filter(&self) -> Option<&[u8]> {
-        self.filter.get().map(Box::as_ref)
+    pub(super) fn get_filter(&self) -> Option<&KeyFilter> {
+        self.filter.get()
     }
 
-    pub(super) fn set_filter(&self, filter: Vec<u8>) {
+    pub(super) fn set_filter(&self, filter: KeyFilter) {
         self.filter.get_or_init(|| {
-            self.filters.byte_count.fetch_add(filter.len() as u64, Ordering::Relaxed);
-            filter.into()
+            self.filters.byte_count.fetch_add(filter.get_heap_size() as u64, Ordering::Relaxed);
+            filter
         });
     }
 }
 
 impl Drop for FilterSlot {
     fn drop(&mut self) {
-        self.filters.byte_count.fetch_sub(self.get_filter().map_or(0, <[u8]>::len) as u64, Ordering::Relaxed);
+        self.filters
+            .byte_count
+            .fetch_sub(self.get_filter().map_or(0, KeyFilter::get_heap_size) as u64, Ordering::Relaxed);
         let mut slots = self.filters.slots.lock();
         if slots.get(&self.segment).is_some_and(|slot| slot.strong_count() == 0) {
             slots.remove(&self.segment);

@@ -3,8 +3,9 @@
 //! Invariant: the `BufferKeys` of a list cover each buffered row up to their `sequence`. They are dropped when the first
 //! values change, since whether a row would change those is part of what they record.
 
-use dunlin_core::{HashSet, IndexUuid, MonotonicTime, SequenceNumber};
+use dunlin_core::{HashMap, HashSet, IndexUuid, MonotonicTime, SequenceNumber};
 use dunlin_protocol::{IndexViewRequest, KeyCondition, ShardSetRequest, ShardSetView, ViewVersion};
+use dunlin_segment::{NumberBounds, RowKeys, extend_bounds};
 
 use super::{SegmentList, Views};
 
@@ -13,8 +14,15 @@ const MAX_KEY_COUNT: usize = 14_000;
 
 pub(super) struct BufferKeys {
     pub sequence: SequenceNumber,
-    /// Their low bits. `None` if the index must be refreshed whatever the search.
-    keys: Option<HashSet<u32>>,
+    /// `None` if the index must be refreshed whatever the search.
+    keys: Option<KeySet>,
+}
+
+#[derive(Default)]
+struct KeySet {
+    /// Their low bits.
+    keys: HashSet<u32>,
+    bounds: HashMap<u32, NumberBounds>,
 }
 
 /// The keys of the buffered rows of one index above `start_sequence` and up to `sequence`.
@@ -24,7 +32,7 @@ pub(crate) struct KeyUpdate {
     pub start_sequence: SequenceNumber,
     pub sequence: SequenceNumber,
     /// `None` if the index must be refreshed whatever the search.
-    pub keys: Option<Vec<u64>>,
+    pub keys: Option<RowKeys>,
 }
 
 /// What a set's view waits for.
@@ -46,8 +54,12 @@ impl SegmentList {
             Some(_) if condition.accepts_all() => Some(true),
             Some(_) => match self.buffer_keys.as_deref()? {
                 BufferKeys { keys: None, .. } => Some(true),
-                BufferKeys { keys: Some(keys), sequence: key_sequence } => (*key_sequence >= sequence)
-                    .then(|| condition.is_satisfied(|key| keys.contains(&(key as u32)))),
+                BufferKeys { keys: Some(KeySet { keys, bounds }), sequence: key_sequence } => {
+                    (*key_sequence >= sequence).then(|| {
+                        condition
+                            .is_satisfied(|key| keys.contains(&(key as u32)), |id| bounds.get(&id).copied())
+                    })
+                }
             },
         }
     }
@@ -91,7 +103,7 @@ impl Views {
             )
         };
         let changes = changed.into_iter().map(create_change).collect();
-        Ok(ShardSetView { epoch: self.epoch, sequence: self.sequence, changes })
+        Ok(ShardSetView { epoch: self.epoch, sequence: self.sequence, changes, stale_age: None })
     }
 
     /// Makes the advances of the next seconds build the segments of `indexes` before they publish their rows.
@@ -111,7 +123,7 @@ impl Views {
             first_values_version: list.first_values_version,
             start_sequence: list.get_key_sequence(),
             sequence: self.sequence,
-            keys: Some(Vec::new()),
+            keys: Some(RowKeys::default()),
         })
     }
 
@@ -124,12 +136,16 @@ impl Views {
                 && list.first_unrefreshed.is_some_and(|first| first <= update.sequence)
             {
                 let known_keys =
-                    list.buffer_keys.take().map_or_else(|| Some(HashSet::default()), |known| known.keys);
+                    list.buffer_keys.take().map_or_else(|| Some(KeySet::default()), |known| known.keys);
                 let keys = known_keys.zip(update.keys).map(|(mut keys, added)| {
-                    keys.extend(added.into_iter().map(|key| key as u32));
+                    keys.keys.extend(added.keys.into_iter().map(|key| key as u32));
+                    added
+                        .bounds
+                        .into_iter()
+                        .for_each(|(id, bounds)| extend_bounds(&mut keys.bounds, id, bounds));
                     keys
                 });
-                let keys = keys.filter(|keys| keys.len() <= MAX_KEY_COUNT);
+                let keys = keys.filter(|keys| keys.keys.len() + 4 * keys.bounds.len() <= MAX_KEY_COUNT);
                 list.buffer_keys = Some(Box::new(BufferKeys { sequence: update.sequence, keys }));
             }
         }
