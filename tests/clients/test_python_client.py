@@ -95,3 +95,48 @@ def test_document_life_cycle(client: Elasticsearch) -> None:
     with pytest.raises(NotFoundError):
         client.get(index="documents", id="a/b c")
     assert client.count(index="documents")["count"] == 0
+
+
+def test_async_search_equals_search(client: Elasticsearch) -> None:
+    actions = (
+        {"_index": f"async-{number % 40}", "_source": {"number": number, "level": f"level-{number % 3}"}}
+        for number in range(4_000)
+    )
+    helpers.bulk(client, actions, chunk_size=4_000, refresh="wait_for")
+    search: dict[str, Any] = {
+        "index": "async-*",
+        "sort": [{"number": "desc"}],
+        "aggs": {"levels": {"terms": {"field": "level.keyword"}}},
+    }
+    submitted = client.async_search.submit(
+        wait_for_completion_timeout="0s", keep_on_completion=True, **search
+    )
+    result = client.async_search.get(id=submitted["id"], wait_for_completion_timeout="50s")
+    assert (result["is_running"], result["is_partial"]) == (False, False)
+    assert {**result["response"], "took": 0} == {**client.search(**search).body, "took": 0}
+    status = client.async_search.status(id=submitted["id"], keep_alive="5d")
+    assert (status["completion_status"], status["_shards"]["successful"]) == (200, 40)
+    assert status["expiration_time_in_millis"] > result["expiration_time_in_millis"]
+    assert client.async_search.delete(id=submitted["id"])["acknowledged"]
+    with pytest.raises(NotFoundError):
+        client.async_search.get(id=submitted["id"])
+
+    completed = client.async_search.submit(wait_for_completion_timeout="50s", **search)
+    assert "id" not in completed and completed["response"]["hits"] == result["response"]["hits"]
+    with pytest.raises(NotFoundError):
+        client.async_search.submit(index="absent", wait_for_completion_timeout="50s")
+
+
+def test_profile_and_opaque_id(client: Elasticsearch) -> None:
+    actions = ({"_index": "profiled", "_source": {"number": number}} for number in range(1_000))
+    helpers.bulk(client, actions, chunk_size=1_000, refresh="wait_for")
+    search: dict[str, Any] = {"index": "profiled", "q": "number:>9"}
+    response = client.options(opaque_id="panel-7").search(profile=True, **search)
+    assert response.meta.headers["X-Opaque-Id"] == "panel-7"
+    profile = response["profile"]
+    assert (profile["rows"], profile["read_bytes"] > 0, profile["phases_in_nanos"]["cpu"] > 0) == (
+        1_000,
+        True,
+        True,
+    )
+    assert "profile" not in client.search(**search)

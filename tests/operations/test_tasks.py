@@ -1,4 +1,4 @@
-"""Ends a search that would run for minutes by a timeout, a cancellation and a disconnection."""
+"""Ends a search that would run for minutes by a timeout, a cancellation, a disconnection and a deletion."""
 
 import json
 import time
@@ -17,6 +17,7 @@ LONG_SEARCH = {
 }
 # The whole search takes about ten times as long. Other load on the machine does not stretch CPU time.
 MAX_CPU_SECONDS = 4
+OPAQUE_HEADERS = {"X-Opaque-Id": "panel-7"}
 
 
 @dataclass
@@ -36,7 +37,9 @@ class Searchers:
 
     def start_search(self) -> Client:
         client = self.create_client()
-        client.connection.request("POST", "/logs/_search", json.dumps(LONG_SEARCH), client.headers)
+        client.connection.request(
+            "POST", "/logs/_search", json.dumps(LONG_SEARCH), client.headers | OPAQUE_HEADERS
+        )
         wait_until(
             lambda: any(task["status"]["cpu_time_in_nanos"] > 0 for task in self.list_tasks().values()),
             "the search runs",
@@ -98,18 +101,62 @@ def test_disconnection_ends_the_search(searchers: Searchers) -> None:
     client = searchers.start_search()
     time.sleep(1)
     client.connection.close()
-    searchers.wait_for_log("abandoned")
+    assert json.loads(searchers.wait_for_log("abandoned"))["fields"]["opaque_id"] == "panel-7"
 
 
 @pytest.mark.parametrize("name", ["owner", "administrator"])
 def test_only_its_key_and_an_administrator_see_and_cancel_a_task(searchers: Searchers, name: str) -> None:
     client = searchers.start_search()
     task_id, task = searchers.list_tasks(name).popitem()
-    assert task["status"]["indices"] == ["logs"]
+    assert (task["status"]["indices"], task["headers"]) == (["logs"], OPAQUE_HEADERS)
     assert searchers.list_tasks("other") == {}
     assert searchers.create_client("other").send_request(f"POST /_tasks/{task_id}/_cancel").status == 404
     assert task_id in searchers.list_tasks()
     searchers.create_client(name).fetch_json(f"POST /_tasks/{task_id}/_cancel")
     response = client.connection.getresponse()
     assert (response.status, json.load(response)["error"]["type"]) == (400, "task_cancelled_exception")
+    assert response.headers["X-Opaque-Id"] == "panel-7"
     assert client.send_request("POST /_tasks/unknown/_cancel").status == 400
+
+
+def submit_search(searchers: Searchers, parameters: str = "") -> str:
+    request_line = f"POST /logs/_async_search?wait_for_completion_timeout=0s{parameters}"
+    response = searchers.create_client().fetch_json(request_line, LONG_SEARCH)
+    assert (response["is_running"], response["is_partial"]) == (True, True)
+    return str(response["id"])
+
+
+def test_only_its_key_reads_and_deletes_an_async_search_on_any_node(searchers: Searchers) -> None:
+    search_id = submit_search(searchers)
+    wait_until(searchers.list_tasks, "the search runs")
+    request_lines = [f"{start}/{search_id}" for start in ("GET /_async_search", "GET /_async_search/status")]
+    request_lines.append(f"DELETE /_async_search/{search_id}")
+    for name in ("other", "administrator"):
+        client = searchers.create_client(name)
+        assert [client.send_request(line).status for line in request_lines] == [404] * 3
+    client = searchers.cluster.create_client(searchers.nodes[0], searchers.keys["owner"])
+    assert [client.fetch_json(line).get("is_running") for line in request_lines] == [True, True, None]
+    assert [client.send_request(line).status for line in request_lines] == [404] * 3
+
+
+def test_async_search_ends_at_its_expiration_time(searchers: Searchers) -> None:
+    search_id = submit_search(searchers, "&keep_alive=1h")
+    request_line = f"GET /_async_search/{search_id}?keep_alive=1s&wait_for_completion_timeout=1m"
+    assert searchers.create_client().send_request(request_line).status == 404
+
+
+def test_async_search_reports_its_timeout(searchers: Searchers) -> None:
+    search_id, client = submit_search(searchers, "&timeout=1s"), searchers.create_client()
+    response = client.send_request(f"GET /_async_search/{search_id}?wait_for_completion_timeout=1m")
+    body = json.loads(response.body)
+    assert (response.status, body["is_partial"], body["is_running"]) == (503, True, False)
+    assert "timeout" in body["error"]["reason"]
+    assert client.fetch_json(f"GET /_async_search/status/{search_id}")["completion_status"] == 503
+
+
+def test_running_async_searches_are_limited(searchers: Searchers) -> None:
+    search_ids, client = [submit_search(searchers) for _ in range(16)], searchers.create_client()
+    response = client.send_request("POST /logs/_async_search", {})
+    for search_id in search_ids:
+        client.fetch_json(f"DELETE /_async_search/{search_id}")
+    assert (response.status, b"16 running" in response.body) == (429, True)

@@ -76,6 +76,7 @@ BODIES: dict[str, list[Any]] = {
     "esql::serve_query": [
         {"query": "FROM acme-1 | EVAL a = ?a | LIMIT 1", "filter": TERM, "params": [{"a": ["b"]}]}
     ],
+    "async_search::serve_submission": [{"query": TERM, "profile": True}],
     "search::serve_count": [{"query": TERM}],
     "surrounding::serve_surrounding_lines": [
         {"index": "acme-1", "id": "acme-name", "size": 10},

@@ -4,7 +4,9 @@ use http::Method;
 
 use crate::admin::{aliases, dangling, data_streams, indexes, lifecycle, settings, templates};
 use crate::pipelines::{definitions, simulate};
-use crate::read::{analyze, esql, fields, get, point_in_time, scroll, search, surrounding, tasks};
+use crate::read::{
+    analyze, async_search, esql, fields, get, point_in_time, scroll, search, surrounding, tasks,
+};
 use crate::security::Access::{self, Authenticated, ClusterAdmin, Monitor, Public};
 use crate::security::{Privileges, keys};
 use crate::status::{cat, cluster, handshakes, metrics, statistics, usage};
@@ -37,6 +39,7 @@ const PINNING: &[&str] = &[write_index::PIN_PARAMETER];
 const CONDITION: &[&str] = &["if_seq_no", "if_primary_term", "version", "version_type", "op_type"];
 const GETTING: &[&str] =
     &["realtime", "refresh", "preference", "routing", "stored_fields", "version", "version_type"];
+const POLLING: &[&str] = &["wait_for_completion_timeout", "keep_alive"];
 const SCROLLING: &[&str] = &["scroll", "scroll_id", "rest_total_hits_as_int"];
 const OPENING: &[&str] =
     &["keep_alive", "preference", "routing", "allow_partial_pit_creation", "allow_partial_search_results"];
@@ -118,6 +121,10 @@ pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     GET|POST "/{index}?/_mget", READ, BODY, [GETTING, SOURCE] => get::serve_multi_get;
     GET|POST "/{index}?/_surrounding_lines", READ, BODY, [RESOLVE, &["wait_for_writes"]] => surrounding::serve_surrounding_lines;
 
+    POST "/{index}?/_async_search", READ, BODY, [DSL, SEARCH, RESOLVE, POLLING, &["keep_on_completion"]] => async_search::serve_submission;
+    GET "/_async_search/status/{name}", READ, NO_BODY, [&["keep_alive"]] => async_search::serve_status;
+    GET "/_async_search/{name}", READ, NO_BODY, [POLLING, &["typed_keys"]] => async_search::serve_result;
+    DELETE "/_async_search/{name}", READ, NO_BODY, [] => async_search::serve_deletion;
     GET|POST "/_search/scroll/{name}?", READ, BODY, [SCROLLING] => scroll::serve_next_page;
     DELETE "/_search/scroll/{name}?", READ, BODY, [SCROLLING] => scroll::serve_clearing;
     POST "/{index}/_pit", READ, NO_BODY, [OPENING, RESOLVE] => point_in_time::serve_opening;

@@ -3,8 +3,10 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
 use crate::work_step::CHECK_INTERVAL_WORK;
-use crate::{Environment, MemoryReservation, MonotonicTime, Result, check_step, format_error};
+use crate::{Environment, MemoryReservation, MonotonicTime, ReadCounts, Result, check_step, format_error};
 
 pub struct RequestLimits {
     deadline: Option<(Environment, MonotonicTime)>,
@@ -13,6 +15,8 @@ pub struct RequestLimits {
     /// Bounds the total of `reserve_source_bytes`.
     pub max_source_bytes: Option<usize>,
     source_bytes: AtomicUsize,
+    /// Includes the leaves that have answered.
+    pub read_counts: Mutex<ReadCounts>,
 }
 
 impl RequestLimits {
@@ -22,6 +26,7 @@ impl RequestLimits {
             is_cancelled: AtomicBool::new(false),
             max_source_bytes: None,
             source_bytes: AtomicUsize::new(0),
+            read_counts: Mutex::default(),
             memory: environment.get_memory_budget().create_reservation(tenant),
         }
     }
@@ -37,6 +42,7 @@ impl RequestLimits {
             is_cancelled: AtomicBool::new(false),
             max_source_bytes: None,
             source_bytes: AtomicUsize::new(0),
+            read_counts: Mutex::default(),
             memory,
         }
     }

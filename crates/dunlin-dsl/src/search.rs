@@ -25,7 +25,6 @@ const UNSUPPORTED_KEYS: &[&str] = &[
     "rescore",
     "suggest",
     "explain",
-    "profile",
     "min_score",
     "terminate_after",
     "indices_boost",
@@ -49,6 +48,7 @@ pub struct ParsedSearch {
     pub request: SearchRequest,
     pub point_in_time: Option<PointInTimeReference>,
     pub timeout: Option<Duration>,
+    pub is_profiled: bool,
     /// `rest_total_hits_as_int`.
     pub writes_total_as_integer: bool,
     pub(crate) has_typed_keys: bool,
@@ -103,6 +103,7 @@ pub fn parse_count(body: &[u8], parameters: &Parameters, now: Timestamp) -> Resu
     apply_parameters(&mut body, parameters);
     Node::from_root(&body).read_object_with(|object| {
         object.refuse_enabled(UNSUPPORTED_KEYS)?;
+        object.refuse_enabled(&["profile"])?;
         let query =
             object.take_value("query", |node| QueryParser::new(now).read_query(node, 0))?.unwrap_or_default();
         let request = SearchRequest {
@@ -220,6 +221,7 @@ fn read_search(object: &mut ObjectReader, parameters: &Parameters, now: Timestam
         request,
         point_in_time,
         timeout: take_timeout(object)?,
+        is_profiled: object.take_flag("profile")?,
         writes_total_as_integer,
         has_typed_keys: read_flag(parameters, "typed_keys")?,
         hit_options,

@@ -169,6 +169,10 @@ impl Node {
         &self.membership
     }
 
+    pub fn get_rpc_server(&self) -> &RpcServer {
+        &self.server
+    }
+
     /// `None` for a coordinator.
     pub fn get_clients(&self) -> Option<&NodeClients> {
         self.clients.as_ref()

@@ -39,6 +39,6 @@ pub use plan::SearchPlan;
 pub use plan::field::{ValueCheck, is_tokenized_field};
 pub use plan::pattern::{EXISTS_FIELD, selects_scalar_texts};
 pub use request::*;
-pub use response::{HitContent, HitRow, SearchResponse, ShardFailure, SourcePatterns};
+pub use response::{HitContent, HitRow, SearchProfile, SearchResponse, ShardFailure, SourcePatterns};
 pub use result::*;
 pub use value::Value;

@@ -75,6 +75,15 @@ pub struct SearchResponse {
     pub timed_out: bool,
     /// The caller's token, advanced by what the search read.
     pub session: SessionToken,
+    pub profile: Option<Box<SearchProfile>>,
+}
+
+/// Where a search spent its time, and what it read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SearchProfile {
+    /// The root's, by name. They may overlap.
+    pub phase_times: Vec<(String, std::time::Duration)>,
+    pub read_counts: dunlin_core::ReadCounts,
 }
 
 impl SearchResponse {

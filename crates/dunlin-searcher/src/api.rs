@@ -85,6 +85,11 @@ pub struct SearchOptions {
     pub known_hits: Vec<Hit>,
     /// The point in time that is opened serves one request, which a concurrent deletion of an index does not fail.
     pub is_request_scoped: bool,
+    /// The response has a `profile`.
+    pub is_profiled: bool,
+    /// The caller's `X-Opaque-Id`, for the list of tasks and the slow log.
+    pub opaque_id: Option<String>,
+    pub progress_receiver: Option<Box<ProgressReceiver>>,
 }
 
 impl SearchOptions {
@@ -96,6 +101,30 @@ impl SearchOptions {
         }
     }
 }
+
+/// The node to which a root sends a search's [`ProgressReport`]s.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProgressReceiver {
+    pub address: dunlin_cluster::Address,
+    pub search_number: u64,
+}
+
+/// A search with several passes counts its segments again in each.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SearchProgress {
+    pub completed_segments: u64,
+    pub total_segments: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ProgressReport {
+    pub search_number: u64,
+    pub progress: SearchProgress,
+    /// The total and the aggregations of the completed segments, without hits. A large result is left out.
+    pub response: Option<SearchResponse>,
+}
+
+dunlin_protocol::declare_rpc!(345, ProgressReport => ());
 
 #[derive(Clone, Debug)]
 pub struct SearchCall {

@@ -185,6 +185,13 @@ impl SegmentWork {
                 )
             })?,
         };
+        if result.is_some() {
+            let counts = &mut *self.limits.read_counts.lock();
+            counts.searched_segment_count += 1;
+            counts.row_count +=
+                estimate_row_count(&entry, self.plan.get_time_range().intersect(job.time_range));
+            counts.read_bytes += job.read_bytes;
+        }
         Ok(result.map(|result| if job.run_role == RunRole::Counted { result.into_hits() } else { result }))
     }
 }
@@ -354,6 +361,17 @@ impl<'a> Execution<'a> {
         Ok(result)
     }
 
+    /// The result of the tasks that have been merged. `None` if it has over `max_bytes` or cannot be finalized.
+    pub(crate) fn finalize_preliminary_result(&self, max_bytes: usize) -> Option<SearchResult> {
+        let partial = Some(&self.progress.lock().response.result)
+            .filter(|result| estimate_result_bytes(result) <= max_bytes)?
+            .clone();
+        self.ticket
+            .limits
+            .run_step(create_step_options(self.ticket, false), || partial.finalize(self.request))
+            .ok()
+    }
+
     /// By index into `tasks`.
     pub(crate) fn take_failures(&self) -> Vec<(u32, Error)> {
         std::mem::take(&mut self.progress.lock().response.failures)
@@ -383,7 +401,7 @@ impl<'a> Execution<'a> {
         task_indexes: &[usize],
         response: Result<LeafResponse>,
     ) -> Result<Option<PartialResult>> {
-        let LeafResponse { result, failures, cpu_time } = match response {
+        let LeafResponse { result, failures, cpu_time, read_counts } = match response {
             Ok(response) => response,
             Err(error) => {
                 task_indexes
@@ -392,6 +410,7 @@ impl<'a> Execution<'a> {
                 return Ok(None);
             }
         };
+        *self.ticket.limits.read_counts.lock() += read_counts;
         let is_complete = failures.is_empty();
         for (position, error) in failures {
             self.record_failure(*task_indexes.get(position as usize).unwrap_or(&task_indexes[0]), error)?;
@@ -474,6 +493,7 @@ impl<'a> Execution<'a> {
 
     pub(crate) fn merge_cached_result(&self, result: &PartialResult) -> Result<()> {
         self.node.metrics.result_cache_hits.inc();
+        self.ticket.limits.read_counts.lock().cached_result_count += 1;
         self.merge_result(result, Duration::ZERO)
     }
 }
@@ -553,7 +573,8 @@ impl SearcherNode {
                 &units,
                 RequestCost { cpu_time: ticket.get_used_time(), ..RequestCost::default() },
             );
-            Ok(LeafResponse { cpu_time: ticket.get_used_time(), ..execution.into_response() })
+            let read_counts = *ticket.limits.read_counts.lock();
+            Ok(LeafResponse { cpu_time: ticket.get_used_time(), read_counts, ..execution.into_response() })
         };
         self.run_with_deadline(header, serve).await
     }

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_cluster::UnitKey;
-use dunlin_core::{ChunkRange, Error, NodeId, Result, SequenceNumber, SessionToken, ShardId, TimeRange};
+use dunlin_core::{
+    ChunkRange, Error, NodeId, ReadCounts, Result, SequenceNumber, SessionToken, ShardId, TimeRange,
+};
 use dunlin_protocol::{IndexMetadata, SegmentEntry, ViewRequirement, declare_rpc};
 use dunlin_query::{PartialResult, Query, SearchRequest};
 use dunlin_scheduler::SearchClass;
@@ -99,6 +101,7 @@ pub(crate) struct LeafResponse {
     /// By index into the request's tasks.
     pub failures: Vec<(u32, Error)>,
     pub cpu_time: Duration,
+    pub read_counts: ReadCounts,
 }
 
 declare_rpc!(303, LeafRequest => Reply<LeafResponse>);
@@ -132,6 +135,8 @@ pub(crate) struct ShardSearchResponse {
     pub hit_segments: Vec<SegmentTask>,
     /// 0 for the root's own shard, whose time its ticket already has.
     pub cpu_time: Duration,
+    /// Likewise.
+    pub read_counts: ReadCounts,
 }
 
 declare_rpc!(321, ShardSearchRequest => Reply<ShardSearchResponse>);

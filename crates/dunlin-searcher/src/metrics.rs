@@ -112,6 +112,7 @@ impl SearchMetrics {
                 fetch_ms = get_millis(Phase::Fetch),
                 outcome,
                 api_key_id = task.tenant,
+                opaque_id = task.opaque_id,
                 query = task.format_query(),
                 "slow search"
             );

@@ -94,6 +94,8 @@ pub(crate) struct SegmentJob {
     pub was_sent_to_owner: bool,
     pub was_offloaded: bool,
     pub run_role: RunRole,
+    /// Of the chunks that its successful read used.
+    pub read_bytes: u64,
     reader: Option<Arc<SegmentReader>>,
     pinned: HashMap<ChunkRange, Bytes>,
     /// Empty unless the job waits for a round.
@@ -123,6 +125,7 @@ impl SegmentJob {
             was_sent_to_owner: false,
             was_offloaded: false,
             run_role: RunRole::None,
+            read_bytes: 0,
             reader: None,
             pinned,
             missing,
@@ -217,6 +220,8 @@ impl SegmentReads {
                 chunks.read_ranges.get_mut().push(job.entry.summary.footer);
                 let result = read(&reader, &chunks);
                 if result.is_ok() {
+                    job.read_bytes =
+                        chunks.read_ranges.get_mut().iter().map(|chunk| u64::from(chunk.length)).sum();
                     self.working_set.record_reads(job.source, cause, chunks.read_ranges.into_inner());
                 }
                 result
@@ -329,6 +334,9 @@ impl SegmentReads {
             job_count += 1;
         }
         let jobs = &mut jobs[..job_count];
+        if matches!(cause, FillCause::Search) {
+            ticket.limits.read_counts.lock().loaded_bytes += byte_count;
+        }
         let reads = Vec::from_iter(jobs.iter().flat_map(SegmentJob::list_missing_reads));
         let round = async {
             let error = tokio::select! {

@@ -7,6 +7,7 @@
 mod by_set;
 mod by_shard;
 mod nested_terms;
+mod progress;
 mod term_listing;
 
 use std::collections::BTreeMap;
@@ -412,6 +413,7 @@ impl RootSearch<'_> {
                 shard_count: snapshot.parts.len() as u32,
                 failures: outcome.failures.into_iter().map(create_failure).collect(),
                 timed_out: outcome.timed_out,
+                profile: None,
                 session,
             };
             return Ok((response, outcome.leaf_count));
@@ -449,6 +451,10 @@ impl RootSearch<'_> {
         let (local_tasks, groups) = node.group_tasks(placement, execution.get_search_hash());
         outcome.leaf_count += groups.len() as u32;
         let run_tasks = async {
+            if let Some(receiver) = &self.options.progress_receiver {
+                return Box::pin(self.run_with_progress(receiver, &execution, &local_tasks, &groups, slot))
+                    .await;
+            }
             if groups.is_empty() {
                 return execution.run_tasks(&local_tasks, slot).await;
             }

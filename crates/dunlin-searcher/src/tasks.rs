@@ -44,6 +44,7 @@ pub struct TasksRequest {
 pub struct TaskDescription {
     pub number: u64,
     pub tenant: Option<String>,
+    pub opaque_id: Option<String>,
     /// The first of `index_count`.
     pub index_names: Vec<String>,
     pub index_count: usize,
@@ -135,6 +136,7 @@ impl SearcherNode {
                 .with_source_limit(options.max_source_bytes)
                 .with_failed_prefixes(options.allow_partial_results.then_some(0)),
             tenant: options.tenant.clone(),
+            opaque_id: options.opaque_id.clone(),
             indexes,
             request: call.request.clone(),
             number: self.environment.generate_random_u64() >> (u64::BITS - TASK_NUMBER_BITS),
@@ -160,13 +162,16 @@ impl SearcherNode {
             }
             None => Some(search.await),
         };
-        let result = match finished {
+        let mut result = match finished {
             None | Some(Ok(Err(Error { kind: ErrorKind::TimedOut, .. }))) => {
                 Err(format_error!(Unavailable, "the search is incomplete: it exceeded its timeout"))
             }
             Some(Ok(result)) => result,
             Some(Err(_)) => Err(format_error!(Cancelled, "the search was cancelled through its task")),
         };
+        if let Ok(Resolved::Current(RootResponse { response })) = &mut result {
+            response.profile = options.is_profiled.then(|| Box::new(task.create_profile()));
+        }
         let age = self.environment.get_monotonic_time() - task.ticket.arrival_time;
         registration.outcome = match &result {
             Ok(Resolved::Current(RootResponse { response })) if response.timed_out => "timed_out",
@@ -192,6 +197,7 @@ impl SearcherNode {
         let describe_task = |task: &Arc<SearchTask>| TaskDescription {
             number: task.number,
             tenant: task.tenant.clone(),
+            opaque_id: task.opaque_id.clone(),
             index_names: task
                 .indexes
                 .iter()

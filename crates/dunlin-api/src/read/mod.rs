@@ -1,6 +1,7 @@
 //! Endpoints that read documents.
 
 pub(crate) mod analyze;
+pub(crate) mod async_search;
 pub(crate) mod context_sweep;
 pub(crate) mod contexts;
 pub(crate) mod esql;

@@ -62,6 +62,7 @@ impl Request<'_> {
         SearchOptions {
             session: self.session.get_requirement(),
             tenant: self.principal.key_id.clone(),
+            opaque_id: self.read_opaque_id(),
             ..SearchOptions::default()
         }
     }
@@ -94,6 +95,7 @@ impl Request<'_> {
                 None => Duration::MAX,
             },
             timeout: search.timeout,
+            is_profiled: search.is_profiled,
             hit_content: search.get_hit_content(),
             hit_field_patterns: search.list_hit_field_patterns(),
             ..self.create_search_options()

@@ -60,7 +60,7 @@ fn describe_task(request: &Request, node: NodeId, task: &TaskDescription, is_can
         "running_time_in_nanos": task.age.as_nanos() as u64,
         "cancellable": true,
         "cancelled": is_cancelled,
-        "headers": {},
+        "headers": Map::from_iter(task.opaque_id.iter().map(|id| ("X-Opaque-Id".to_owned(), json!(id)))),
         "status": {
             "api_key_id": task.tenant,
             "indices": task.index_names,

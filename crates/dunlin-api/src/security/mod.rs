@@ -16,6 +16,6 @@ mod tokens;
 pub(crate) use authentication::Authenticator;
 pub(crate) use limits::RecentWriters;
 pub(crate) use origin::check_origin;
-pub(crate) use principal::Principal;
 pub use principal::{Access, Privileges};
+pub(crate) use principal::{Permissions, Principal};
 pub(crate) use tokens::TokenSigner;

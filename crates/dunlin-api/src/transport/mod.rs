@@ -4,6 +4,7 @@ pub mod body;
 mod body_gate;
 mod compression;
 mod connections;
+pub mod detached;
 mod discard;
 mod disconnection;
 pub mod dispatch;

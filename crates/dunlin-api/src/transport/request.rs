@@ -33,6 +33,9 @@ const COMMON_PARAMETERS: [&str; 9] = [
 /// In an endpoint's parameters, it stands for those that `dunlin_dsl` reads.
 pub(crate) const SEARCH_DSL_PARAMETERS: &[&str] = &[];
 
+pub(super) const OPAQUE_ID_HEADER: http::HeaderName = http::HeaderName::from_static("x-opaque-id");
+const MAX_OPAQUE_ID_BYTES: usize = 256;
+
 /// Describing an index costs about as much as copying this many bytes.
 const LISTING_BYTES_PER_ITEM: usize = 4 << 10;
 /// In the `{name}` of a listing. Each can cost a substring search of every alias or setting.
@@ -88,6 +91,12 @@ impl Request<'_> {
     /// A client whose changes count against the limits of the caller's API key.
     pub fn get_catalog_with_quota(&self) -> Result<CatalogClient> {
         Ok(self.get_catalog()?.with_quota(self.principal.create_index_quota()))
+    }
+
+    /// The start of the `X-Opaque-Id` header.
+    pub fn read_opaque_id(&self) -> Option<String> {
+        let bytes = self.head.headers.get(OPAQUE_ID_HEADER)?.as_bytes();
+        Some(String::from_utf8_lossy(&bytes[..bytes.len().min(MAX_OPAQUE_ID_BYTES)]).into_owned())
     }
 
     pub fn get_tenant(&self) -> u64 {

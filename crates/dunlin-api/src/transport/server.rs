@@ -2,14 +2,15 @@
 //!
 //! When a client disconnects, its request's future is dropped, which cancels a search.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use dunlin_cluster::{ByteStream, Membership, Role};
 use dunlin_core::{CpuPriority, Environment, Result, TaskGuard, format_error};
 use dunlin_node::{Node, NodeClients};
+use futures::TryFutureExt;
 use futures::future::Abortable;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -24,11 +25,13 @@ use tokio_io_timeout::TimeoutWriter;
 use super::body::BodyReader;
 use super::connections::{ConnectionPermit, ConnectionTable};
 use super::disconnection::ProbedStream;
+use super::request::OPAQUE_ID_HEADER;
 use super::request_line::EscapingStream;
 use super::session::ConnectionSession;
 use super::streaming::ResponseBody;
 use super::tls::TlsIdentity;
 use crate::pipelines::PipelineCache;
+use crate::read::async_search::AsyncSearches;
 use crate::read::context_sweep::run_context_sweeps;
 use crate::read::contexts::PendingOpenings;
 use crate::read::fields::MappingCache;
@@ -91,6 +94,8 @@ pub(crate) struct Api {
     pub recent_writers: RecentWriters,
     pub token_signer: TokenSigner,
     pub pending_openings: PendingOpenings,
+    pub async_searches: Arc<AsyncSearches>,
+    pub(super) weak_self: Weak<Self>,
     pub(super) body_reader: BodyReader,
     clients: Option<NodeClients>,
     large_job_priority: CpuPriority,
@@ -146,7 +151,7 @@ impl ApiServer {
             Role::Searcher => CpuPriority::Background,
             Role::Indexer | Role::Coordinator => CpuPriority::Foreground,
         };
-        let api = Arc::new(Api {
+        let api = Arc::new_cyclic(|weak_self| Api {
             environment: environment.clone(),
             membership: node.get_membership().clone(),
             is_ready: AtomicBool::new(false),
@@ -161,10 +166,12 @@ impl ApiServer {
             recent_writers: RecentWriters::default(),
             token_signer: TokenSigner::new(secret),
             pending_openings: PendingOpenings::default(),
+            async_searches: AsyncSearches::start(environment, node.get_rpc_server()),
+            weak_self: weak_self.clone(),
             clients: node.get_clients().cloned(),
             body_reader: BodyReader::new(environment, large_job_priority),
             large_job_priority,
-            config,
+            config: config.clone(),
         });
         let (stop_sender, stop_receiver) = oneshot::channel();
         Self {
@@ -267,9 +274,14 @@ async fn serve_requests(
     let service = service_fn(|request: http::Request<_>| {
         connection.is_http_1_0.store(request.version() == http::Version::HTTP_10, Ordering::Relaxed);
         let (api, handler_connection) = (api.clone(), connection.clone());
+        let opaque_id = request.headers().get(OPAQUE_ID_HEADER).cloned();
         // Boxed, so that an idle connection does not hold the memory of a request.
         let handler = Box::pin(async move { api.serve_request(request, &handler_connection).await });
-        stream.run_while_connected(ResponseBody::start_response(handler, connection.clone()))
+        let response = ResponseBody::start_response(handler, connection.clone()).map_ok(|mut response| {
+            response.headers_mut().extend(opaque_id.map(|id| (OPAQUE_ID_HEADER, id)));
+            response
+        });
+        stream.run_while_connected(response)
     });
     let mut builder = http1::Builder::new();
     builder.half_close(true);

@@ -73,6 +73,12 @@ impl ClientToken {
 #[derive(Default)]
 pub(crate) struct ConnectionSession(Mutex<SessionToken>);
 
+impl ConnectionSession {
+    pub fn get_token(&self) -> SessionToken {
+        self.0.lock().clone()
+    }
+}
+
 pub(crate) struct Session {
     /// `None` until the request reads or writes, unless the client sent a token.
     token: Mutex<Option<ClientToken>>,

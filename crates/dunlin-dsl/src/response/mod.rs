@@ -11,7 +11,7 @@ pub(crate) mod source_walk;
 
 use dunlin_core::{Error, ErrorKind, MemoryReservation, Result, check_job_cancellation, format_error};
 use dunlin_date::DateFormat;
-use dunlin_query::{BoundSchema, SearchResponse};
+use dunlin_query::{BoundSchema, SearchProfile, SearchResponse};
 use dunlin_schema::{FieldMapping, FieldType};
 
 use self::hits::HitList;
@@ -29,6 +29,8 @@ pub struct ResponseMetadata<'a> {
     pub point_in_time_id: Option<&'a str>,
     /// Adds `"status":200`, for an element of `_msearch`'s `responses`.
     pub has_status: bool,
+    /// The search is still running, so no shard counts as successful.
+    pub is_preliminary: bool,
     /// For a response in parts: leaves out what precedes the hits. The output must end with an earlier hit.
     pub omits_start: bool,
     /// Leaves out what follows the hits.
@@ -87,14 +89,15 @@ pub fn write_count_response(output: &mut Vec<u8>, response: &SearchResponse) {
     if response.timed_out {
         json.write_raw(r#","timed_out":true"#);
     }
-    write_shards(&mut json, response);
+    write_shards(&mut json, response, false);
     json.write_raw("}");
 }
 
-fn write_shards(json: &mut JsonWriter, response: &SearchResponse) {
+fn write_shards(json: &mut JsonWriter, response: &SearchResponse, is_preliminary: bool) {
     let failed_count = response.count_failed_shards() as u32;
     json.write_raw(r#","_shards":{"total":"#).write_integer(response.shard_count);
-    json.write_raw(r#","successful":"#).write_integer(response.shard_count.saturating_sub(failed_count));
+    let successful_count = if is_preliminary { 0 } else { response.shard_count.saturating_sub(failed_count) };
+    json.write_raw(r#","successful":"#).write_integer(successful_count);
     json.write_raw(r#","skipped":0,"failed":"#).write_integer(failed_count);
     if failed_count > 0 {
         json.write_raw(r#","failures":["#);
@@ -111,6 +114,25 @@ fn write_shards(json: &mut JsonWriter, response: &SearchResponse) {
             json.write_key("reason").write_string(&failure.error.message).write_raw("}}");
         }
         json.write_raw("]");
+    }
+    json.write_raw("}");
+}
+
+/// Typed clients require `shards`, which describes Lucene's queries in Elasticsearch.
+fn write_profile(json: &mut JsonWriter, SearchProfile { phase_times, read_counts }: &SearchProfile) {
+    json.write_raw(r#","profile":{"shards":[],"phases_in_nanos":{"#);
+    for (name, duration) in phase_times {
+        json.write_key(name).write_integer(duration.as_nanos() as u64);
+    }
+    json.write_raw("}");
+    for (name, count) in [
+        ("searched_segments", read_counts.searched_segment_count),
+        ("cached_results", read_counts.cached_result_count),
+        ("rows", read_counts.row_count),
+        ("read_bytes", read_counts.read_bytes),
+        ("loaded_bytes", read_counts.loaded_bytes),
+    ] {
+        json.write_key(name).write_integer(count);
     }
     json.write_raw("}");
 }
@@ -154,7 +176,7 @@ impl ResponseWriter<'_> {
             }
             self.json.write_key("took").write_integer(metadata.took_milliseconds);
             self.json.write_key("timed_out").write_boolean(self.response.timed_out);
-            write_shards(&mut self.json, self.response);
+            write_shards(&mut self.json, self.response, metadata.is_preliminary);
             self.write_hits_start(&hits);
         }
         self.write_hit_elements(&hits, &self.search.hit_options)?;
@@ -166,6 +188,9 @@ impl ResponseWriter<'_> {
             self.json.write_raw(r#","aggregations":{"#);
             self.write_aggregations(&self.search.aggregations, &result.aggregations)?;
             self.json.write_raw("}");
+        }
+        if let Some(profile) = &self.response.profile {
+            write_profile(&mut self.json, profile);
         }
         self.json.write_raw(if metadata.has_status { r#","status":200}"# } else { "}" });
         Ok(())

@@ -135,6 +135,7 @@ impl RootSearch<'_> {
                     .await
                     .map_err(AttemptError::into_error)?
             };
+            *ticket.limits.read_counts.lock() += response.read_counts;
             merged.merge_result(&response.result, response.cpu_time)?;
             Result::<_>::Ok((
                 shard,
@@ -180,6 +181,7 @@ impl RootSearch<'_> {
             shard_count,
             failures,
             timed_out: false,
+            profile: None,
             session,
         }))
     }
@@ -213,8 +215,11 @@ impl SearcherNode {
         let response = Box::pin(self.search_shard(call, ticket)).await;
         self.load_meter
             .record_cost(&[unit], RequestCost { cpu_time: ticket.get_used_time(), ..RequestCost::default() });
-        let response =
-            response.map(|response| ShardSearchResponse { cpu_time: ticket.get_used_time(), ..response });
+        let response = response.map(|response| ShardSearchResponse {
+            cpu_time: ticket.get_used_time(),
+            read_counts: *ticket.limits.read_counts.lock(),
+            ..response
+        });
         // The root finds the same error on its own views, and handles it there.
         response.map_err(|error| match error.kind {
             ErrorKind::Overloaded | ErrorKind::Preempted => error,
@@ -285,6 +290,7 @@ impl SearcherNode {
                     .cloned(),
                 hit_segments,
                 cpu_time: Duration::ZERO,
+                read_counts: Default::default(),
             })
         };
         self.run_with_deadline(header, serve).await

@@ -10,6 +10,7 @@ mod owner;
 mod owner_fetches;
 mod placement;
 mod points_in_time;
+mod progress;
 mod runs;
 mod structure;
 mod surge;
