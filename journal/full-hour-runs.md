@@ -9,3 +9,42 @@
 
 The machines are virtual and unequal, and their traffic passes through a tunnel that uses their cores. As at `local`, indexers preload on all cores of their machine and are then
 pinned to 2, and the blob services restart with the `cloud` profile. The scripts were rehearsed with `smoke` on one machine.
+
+## `hot-index` at 2b1a5af3: a collapse
+
+8 store machines of 3 cores, 10 indexers, 8 generators, and searchers with 8 cores and a memory cache of 4,255 MB, so that the first five hold exactly the last hour. One run, ended at 270 s.
+
+| Period | Offered searches/s | Answered | Bytes that searches missed |
+|---|--:|--:|--:|
+| Normal, 5 searchers | 574 | 0.6 | 1.1 GB/s |
+| Plateau, 38 searchers | 4,300 | 25 | 2.0 GB/s, and 0.35 GB/s of warming |
+
+No bulk failed, and none of the few checked answers was wrong. The causes:
+
+| Cause | Evidence |
+|---|---|
+| **Three copies of the searched columns.** Each of six shards had 37 M rows in one unit, with two replicas, and the homes held a third copy. | Derived caches left 2.7 GB of each cache to chunks. Every link was full of fills from the first second, and more searchers repeated the same layout. |
+| **Heavy searches escaped the root's bound.** One count by user demoted all `terms` of its tenant, and a heavy search took every view itself. | 8,700 heavy requests a second, and 2,000 in progress on one searcher. Leaves refused after the others had worked. |
+| **The index had 48 shards,** where 19 suffice. A shard's 15 s average stayed above the threshold for 40 s after the preload, and the index grew every 10 s meanwhile. | 42 shards had under 1.1 M rows. 57,000 shard calls a second. |
+
+During the preload, at 0.7 to 1.3 M lines/s, four indexers were removed as silent and three were quarantined as slow. Their hosts took up to 2.5 of their cores, and their links were near the limit. We did not separate the two.
+
+### One machine
+
+The collapse needs no network. An eighth of the size shows it: 27.5 M lines on six shards, five one-core searchers with 532 MB each, and no scale-out, on a busy machine. One run each.
+
+| | 8c4ceb5b | One copy, and heavy searches by shard |
+|---|--:|--:|
+| At 25 searches/s: failed in the first 25 s | 356 | 0 |
+| At 187 searches/s: answered a second | 25 | 111 |
+| Bytes that searches missed then, MB/s | 649 | 197 |
+
+| Change | Cost |
+|---|---|
+| An index's shard units hold at most a row per 1,024 bytes of the tier's caches. Older rows are searched on their home, and no longer on a further slot. A home's period grows with the cores. | A call per home in range. At `local` the limit binds only before scale-out, on indexes with several shards. |
+| Heavy searches run shard by shard, under the root's bound. | |
+| A large result demotes only its field, up to eight fields. | Other tenants can meet nine long steps in 30 s instead of one. |
+| An index is hot only if a 2 s average of its rows with generated ids is above the threshold too. | |
+
+Rejected without a run: letting the coordinator publish a unit size from the working sets. Those forget a chunk after 5 minutes, so the loop would be slower than an incident.
+Also rejected: one replica for a large unit. Six units of 2.2 GB do not pack into five caches of 2.7 GB.
