@@ -190,10 +190,10 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     let describe_pending_lines = || format!("line {first_pending_number} and later lines may not be stored");
     result.with_context(describe_pending_lines)?;
     progress.finish_and_clear();
+    println!("Stored {stored_count} lines in {index}.");
     for (format, line_count) in records.format_counts.iter().filter(|_| !time.no_parse_time) {
         println!("Read the time of {line_count} lines in the format {}.", format.format_name());
     }
-    println!("Stored {stored_count} lines in {index}.");
     records.list_notes().iter().for_each(|note| eprintln!("note: {note}"));
     if uncertain_count > 0 {
         eprintln!(

@@ -234,7 +234,10 @@ async fn ingest_stores_open_records_after_a_signal() {
         kill_process(process_id, signal).unwrap();
         let output = wait_for_output(child).await;
         assert!(!output.is_success);
-        assert_eq!(output.stdout, format!("Stored 1 lines in {index}.\n"));
+        assert_eq!(
+            output.stdout,
+            format!("Stored 1 lines in {index}.\nRead the time of 1 lines in the format cri.\n")
+        );
         assert!(errors.next_line().await.unwrap().unwrap().starts_with("note: "));
         let error = errors.next_line().await.unwrap().unwrap();
         assert!(error.ends_with("line 3 and later lines may not be stored"), "{error}");
