@@ -48,3 +48,5 @@ The collapse needs no network. An eighth of the size shows it: 27.5 M lines on s
 
 Rejected without a run: letting the coordinator publish a unit size from the working sets. Those forget a chunk after 5 minutes, so the loop would be slower than an incident.
 Also rejected: one replica for a large unit. Six units of 2.2 GB do not pack into five caches of 2.7 GB.
+
+The next run asks whether the one copy holds where a fill costs time on a link, and what a search then costs at eight times these rows.
