@@ -19,6 +19,6 @@ done
 python3 -m pip install --quiet --upgrade --target elasticsearch-py-9 'elasticsearch>=9,<10'
 npm install --silent --prefix . --no-save --no-package-lock --no-audit --no-fund --ignore-scripts \
     @elastic/elasticsearch@9 elasticdump@6 splunk-logging@0.11
-python3 -m venv elastalert
+python3 -m venv --clear elastalert
 # Older versions import pytz without requiring it.
 elastalert/bin/pip install --quiet 'elastalert2>=2.19,<3' pytz
