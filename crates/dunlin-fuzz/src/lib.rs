@@ -30,6 +30,7 @@ macro_rules! define_targets {
 pub const TARGETS: &[Target] = define_targets! {
     "bulk" => small_parsers::check_bulk,
     "date" => small_parsers::check_date,
+    "directory" => segment::check_directory_chunk,
     "document" => segment::check_documents,
     "esql" => esql::check_query,
     "framing" => small_parsers::check_framing,

@@ -135,3 +135,19 @@ pub fn check_damaged_segment(input: &[u8]) {
         None => drop(merge_without_first_row(&segment)),
     }
 }
+
+/// `input` is the chunk of an id directory, without its checksum. Its first byte also chooses the bucket count.
+pub fn check_directory_chunk(input: &[u8]) {
+    let segment =
+        dunlin_core::DirectorySegment { id: Default::default(), key_count: 1, has_split_tokens: false };
+    let directory = dunlin_core::IdDirectory {
+        id: Default::default(),
+        segments: vec![segment; 3],
+        bucket_count: u32::from(input.first().copied().unwrap_or_default()).pow(4).max(1),
+        min_chunk_length: 0,
+        long_chunks: Vec::new(),
+    };
+    for key in (1_000_000..1_000_008).filter_map(dunlin_segment::DirectoryKey::from_magnitude) {
+        key.find_segments(&directory, input).into_iter().for_each(|matches| assert_eq!(matches.len(), 3));
+    }
+}

@@ -49,6 +49,14 @@ pub struct IndexerConfig {
     pub min_id_window_seconds: u32,
     /// The input of one merge, and so the size of a segment.
     pub max_merge_bytes: u64,
+    /// A shard builds an id directory once this many settled segments are in none.
+    pub min_directory_segment_count: usize,
+    /// A segment of current or still arriving lines is settled only if its rows are older than this.
+    pub directory_row_age: Duration,
+    /// It is also settled only after this long without an arrival.
+    pub directory_quiet_period: Duration,
+    /// The size up to which id directories are merged.
+    pub max_directory_bytes: u64,
     /// An index that writes generated ids faster than this on one shard is reported as hot.
     pub hot_index_bytes_per_second: u64,
     /// The target size of a manifest page. A head holds up to half as many bytes of recent changes.
@@ -97,6 +105,10 @@ impl Default for IndexerConfig {
             max_exact_create_cost: 128_000_000,
             min_id_window_seconds: limits::MIN_ID_WINDOW_SECONDS,
             max_merge_bytes: 128 << 20,
+            min_directory_segment_count: 8,
+            directory_row_age: Duration::from_secs(3_600),
+            directory_quiet_period: Duration::from_secs(60),
+            max_directory_bytes: 2 << 30,
             hot_index_bytes_per_second: 8 << 20,
             manifest_page_bytes: 256 << 10,
             // Above the 31 hours that the view of a one-day search may cover.

@@ -6,8 +6,9 @@ use dunlin_cluster::RpcServer;
 use dunlin_core::{MonotonicTime, Result, format_error};
 use dunlin_protocol::{
     BatchOutcomesRequest, BatchProgressRequest, ChangeIndexesRequest, CheckAdmissionRequest,
-    ExpungeDeletesRequest, GetRequest, ReadChunksRequest, ReadLeaseRequest, ReadRowsRequest, RefreshRequest,
-    RenewLeaseRequest, Rpc, SetViewRequest, ShardStatusRequest, ViewRequest, ViewResponse, WriteBatch,
+    CheckDirectoryRequest, ExpungeDeletesRequest, GetRequest, ListDirectoriesRequest, ReadChunksRequest,
+    ReadLeaseRequest, ReadRowsRequest, RefreshRequest, RenewLeaseRequest, Rpc, SetViewRequest,
+    ShardStatusRequest, ViewRequest, ViewResponse, WriteBatch,
 };
 use futures::future::join_all;
 
@@ -83,6 +84,12 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
     });
     register_handler(node, server, |node, request: RenewLeaseRequest| async move {
         node.wait_for_shard(request.shard).await?.renew_leases(request.objects).await
+    });
+    register_handler(node, server, |node, request: CheckDirectoryRequest| async move {
+        node.wait_for_shard(request.id.shard).await?.check_directory(request.id, request.chunk).await
+    });
+    register_handler(node, server, |node, request: ListDirectoriesRequest| async move {
+        Ok(node.wait_for_shard(request.shard).await?.list_directories(&request.known_ids))
     });
     register_handler(node, server, |node, request: ViewRequest| async move {
         node.metrics.view_checks.inc_by(request.shards.len() as u64);

@@ -15,6 +15,7 @@ mod build_limiter;
 mod catalog;
 mod clock;
 mod config;
+mod directory_policy;
 mod field_sampler;
 mod format;
 mod generated_history;

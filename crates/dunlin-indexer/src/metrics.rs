@@ -14,6 +14,8 @@ pub(crate) struct Metrics {
     pub built_rows: Counter,
     pub merges: Counter,
     pub merged_rows: Counter,
+    pub written_directories: Counter,
+    pub pending_directory_jobs: Gauge,
     pub commits: Counter,
     pub checkpoints: Counter,
     pub uploaded_bytes: Counter,
@@ -46,6 +48,11 @@ impl Metrics {
             built_rows: register_counter("built_rows", "Rows of segments built from buffered rows"),
             merges: register_counter("merges", "Merges published"),
             merged_rows: register_counter("merged_rows", "Rows written by merges"),
+            written_directories: register_counter("written_directories", "Id directories built or merged"),
+            pending_directory_jobs: register_gauge(
+                "pending_directory_jobs",
+                "Shards with an id directory to build or merge",
+            ),
             commits: register_counter("commits", "Shard heads committed"),
             checkpoints: register_counter("checkpoints", "Buffer checkpoints written"),
             uploaded_bytes: register_counter(

@@ -67,6 +67,8 @@ pub(crate) struct Node {
     /// One permit per byte of input. Small merges have their own, so that they never wait for a large one.
     pub small_merge_permits: Semaphore,
     pub large_merge_permits: Semaphore,
+    /// Has one permit, which a build or merge of an id directory holds.
+    pub directory_permits: Semaphore,
     /// One permit per id hash that is being read.
     pub id_read_permits: Semaphore,
     pub warming_permits: Semaphore,
@@ -131,6 +133,7 @@ impl Node {
             set_builds: Default::default(),
             small_merge_permits: Semaphore::new(config.max_merge_bytes as usize / 4),
             large_merge_permits: Semaphore::new(config.max_merge_bytes as usize),
+            directory_permits: Semaphore::new(1),
             id_read_permits: Semaphore::new(MAX_READ_ID_COUNT as usize),
             warming_permits: Semaphore::new(config.max_merge_bytes as usize / 2),
             upload_limiter: UploadLimiter::new(environment),

@@ -5,10 +5,10 @@ mod logs;
 use std::collections::{BTreeMap, BTreeSet};
 
 use dunlin_core::codec::strip_checksum;
-use dunlin_core::{Error, Result, ShardId, StreamId, format_error};
+use dunlin_core::{Error, IdDirectory, Result, ShardId, StreamId, format_error};
 use dunlin_log::list_logged_shards;
 use dunlin_protocol::{ObjectId, SegmentLocation};
-use dunlin_segment::verify_segment;
+use dunlin_segment::{decode_directory_buckets, verify_segment};
 use dunlin_store::layout::{self, ParsedKey};
 use dunlin_store::{ObjectMetadata, ReadOptions, Store};
 use futures::future::try_join_all;
@@ -18,15 +18,17 @@ pub use self::logs::verify_logs;
 use crate::format::bundle::decode_directory;
 use crate::format::checkpoint::list_checkpoint_reads;
 use crate::format::entry::{Key, Segment, Value, decode_deleted_rows};
-use crate::format::format_object_key;
 use crate::format::head::{Head, read_each_head};
 use crate::format::manifest::{Manifest, PageCache, fetch_pages, list_page_errors};
 use crate::format::mirror::{compute_mirror_id, fetch_intact_object, fetch_required_object};
 use crate::format::redundancy::select_record;
+use crate::format::{compute_split_object, format_object_key};
 use crate::head_copy::{create_older_head_error, is_copy_abandoned, read_newer_copy};
 use crate::missing_head::{create_missing_head_error, describe_log_trace};
 
 const CONCURRENT_READ_COUNT: usize = 8;
+/// One read of an id directory has this many buckets, or about 64 MiB.
+const VERIFIED_BUCKET_COUNT: u32 = 2_048;
 
 /// The lists are sorted. On a running cluster, objects that are newer than their head count as unreferenced.
 #[derive(Clone, Debug, Default)]
@@ -36,7 +38,7 @@ pub struct StoreReport {
     /// Committed and not deleted.
     pub document_count: u64,
     pub segment_bytes: u64,
-    /// Heads, manifest pages, buffer checkpoints, their mirrors, and bundles with a live segment.
+    /// Heads, manifest pages, buffer checkpoints, their mirrors, id directories, and bundles with a live segment.
     pub referenced_keys: Vec<String>,
     /// Bundles that a manifest lists as garbage, and that still exist.
     pub pending_deletion_keys: Vec<String>,
@@ -245,10 +247,11 @@ async fn verify_shard(
             Err(error) => report.errors.push(error),
         }
     }
-    let mut bundles = BTreeMap::<ObjectId, Vec<&Segment>>::new();
+    let (mut bundles, mut directories) = (BTreeMap::<ObjectId, Vec<&Segment>>::new(), Vec::new());
     for entry in manifest.list_entries() {
         match entry {
             (Key::Object(object), _) => drop(bundles.entry(*object).or_default()),
+            (_, Value::IdDirectory(stored)) => directories.push(&*stored.directory),
             (_, Value::Segment(segment)) => {
                 let summary = &segment.entry.summary;
                 let create_error =
@@ -261,6 +264,14 @@ async fn verify_shard(
             }
             _ => {}
         }
+    }
+    for directory in directories {
+        let object = compute_split_object(directory.id);
+        let (key, parts) = (format_key(object), 0..directory.get_byte_count().div_ceil(layout::PART_BYTES));
+        bundles.remove(&object);
+        report.referenced_keys.extend(parts.map(|part| layout::format_part_key(&key, part)));
+        let result = verify_directory(store, &key, directory).await;
+        report.errors.extend(result.err().map(|error| error.add_context(format_args!("id directory {key}"))));
     }
     let mut checks = Vec::new();
     for (object, segments) in bundles {
@@ -281,6 +292,17 @@ async fn verify_shard(
     }
     let results: Vec<Result<()>> = stream::iter(checks).buffered(CONCURRENT_READ_COUNT).collect().await;
     report.errors.extend(results.into_iter().filter_map(Result::err));
+    Ok(())
+}
+
+async fn verify_directory(store: &Store, key: &str, directory: &IdDirectory) -> Result<()> {
+    let number = compute_split_object(directory.id).number;
+    for start in (0..directory.bucket_count).step_by(VERIFIED_BUCKET_COUNT as usize) {
+        let buckets = start..directory.bucket_count.min(start + VERIFIED_BUCKET_COUNT);
+        let range = directory.locate_buckets(buckets.clone());
+        let bytes = store.get_data_range(key, number, range, ReadOptions::default()).await?;
+        decode_directory_buckets(directory, buckets, &bytes, |_, _| {})?;
+    }
     Ok(())
 }
 

@@ -4,6 +4,7 @@
 //! new [`PROTOCOL_VERSION`].
 
 mod compressed;
+mod directory;
 mod index;
 mod payload;
 mod set_view;
@@ -11,6 +12,7 @@ mod view;
 mod write;
 
 pub use compressed::Compressed;
+pub use directory::*;
 pub use index::*;
 pub use payload::BatchPayload;
 use serde::Serialize;

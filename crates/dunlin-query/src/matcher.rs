@@ -85,10 +85,13 @@ impl TermMatcher {
         if let TermTest::Set(terms) = &self.test { Some(terms) } else { None }
     }
 
+    pub fn get_phrase(&self) -> Option<&Phrase> {
+        if let TermTest::Phrase(phrase) = &self.test { Some(phrase) } else { None }
+    }
+
     /// The token, if the matcher is a phrase of one exact token.
     pub fn get_single_token(&self) -> Option<&str> {
-        let TermTest::Phrase(phrase) = &self.test else { return None };
-        if let [test] = &phrase.tests[..] { test.get_exact_token() } else { None }
+        if let [test] = &self.get_phrase()?.tests[..] { test.get_exact_token() } else { None }
     }
 
     pub fn from_prefix(prefix: &str) -> Self {

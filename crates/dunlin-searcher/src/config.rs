@@ -46,6 +46,10 @@ pub struct SearcherConfig {
     /// The bytes of segments older than the last hour that one search loads and pins at a time. A search that
     /// lacks more than one core's share reads as few bytes as it can.
     pub old_round_bytes_per_core: u64,
+    /// A look-up reads id directories if it would otherwise load more than this many old segments. They add a round.
+    pub max_direct_lookup_segment_count: usize,
+    /// Segments with newer rows do not count toward that: their homes cache them, and most are in no directory.
+    pub directory_row_age: Timestamp,
     pub scheduler: SchedulerConfig,
     /// A short request is hedged after at least this time, or its peer is probed if that has sent nothing. If the probe has no answer
     /// after twice this time, its requests are hedged and it is avoided until it answers.
@@ -96,6 +100,8 @@ impl Default for SearcherConfig {
             min_distributed_segment_rows: 30_000,
             partition_rows: 1_000_000,
             old_round_bytes_per_core: 48 << 20,
+            max_direct_lookup_segment_count: 32,
+            directory_row_age: 3_600_000_000_000,
             scheduler: SchedulerConfig::default(),
             probe_delay: Duration::from_millis(40),
             builds_indexes_eagerly: false,

@@ -6,6 +6,7 @@
 //! Invariant: each task is merged into the result at most once, and a task that is neither merged nor
 //! ruled out by the plan is listed as a failure, unless the future is dropped.
 
+mod exclusion;
 mod jobs;
 mod offload;
 mod old_rounds;
@@ -19,8 +20,8 @@ use std::time::Duration;
 
 use dunlin_core::codec::measure_message;
 use dunlin_core::{
-    Error, ErrorKind, HashMap, MonotonicTime, RequestLimits, ReservationPart, Result, SequenceNumber,
-    StepOptions, TimeRange, Timestamp, check_step, format_error, measure_allocation,
+    Error, ErrorKind, HashMap, HashSet, MonotonicTime, RequestLimits, ReservationPart, Result, SegmentId,
+    SequenceNumber, StepOptions, TimeRange, Timestamp, check_step, format_error, measure_allocation,
 };
 use dunlin_protocol::{IndexMetadata, SegmentEntry, SegmentLocation};
 use dunlin_query::{
@@ -135,6 +136,8 @@ pub(crate) struct Execution<'a> {
     likely_hit_times: OnceLock<TimeRange>,
     /// Set when older segments lack more bytes than one round loads.
     is_large_scan: AtomicBool,
+    /// Those that id directories have ruled out.
+    excluded_segments: OnceLock<HashSet<SegmentId>>,
 }
 
 /// What `search_segment` needs, in a form that can move to the CPU pool.
@@ -278,6 +281,7 @@ impl<'a> Execution<'a> {
             progress,
             likely_hit_times: OnceLock::new(),
             is_large_scan: AtomicBool::new(false),
+            excluded_segments: OnceLock::new(),
         })
     }
 
@@ -379,6 +383,9 @@ impl<'a> Execution<'a> {
 
     /// Returns `None` if the task cannot change the result any more.
     pub(crate) fn select_hit_mode(&self, task: &SegmentTask) -> Option<HitMode> {
+        if self.excluded_segments.get().is_some_and(|segments| segments.contains(&task.entry.summary.id)) {
+            return None;
+        }
         let plan = &self.plans[task.index as usize];
         let hit_mode = plan.select_hit_mode(&task.entry.summary, &self.progress.lock().response.result)?;
         Some(if task.skips_hits { HitMode::Skip } else { hit_mode })

@@ -23,6 +23,7 @@ mod compression;
 mod config;
 mod demand;
 mod departures;
+mod directories;
 mod dispatch;
 mod fan_out;
 mod fetch;

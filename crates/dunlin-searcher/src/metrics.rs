@@ -26,6 +26,7 @@ pub(crate) struct SearchMetrics {
     pub executed_segments: Counter,
     pub offloaded_segments: Counter,
     pub executed_runs: Counter,
+    pub excluded_segments: Counter,
     pub result_cache_hits: Counter,
     pub admitted: Gauge,
     pub index_bytes: Gauge,
@@ -57,6 +58,10 @@ impl SearchMetrics {
             loaded_replicas: add_counter(
                 "search_loaded_replicas",
                 "New replicas that were loaded before they served",
+            ),
+            excluded_segments: add_counter(
+                "search_excluded_segments",
+                "Segments that id directories ruled out",
             ),
             restarts: add_counter("search_restarts", "Searches restarted because a segment was gone"),
             executed_segments: add_counter("search_segments", "Segments searched"),

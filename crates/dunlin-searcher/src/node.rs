@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use crate::SearcherConfig;
 use crate::cells::CellCache;
 use crate::demand::SegmentDemands;
+use crate::directories::DirectoryLists;
 use crate::fan_out::FanOut;
 use crate::load_meter::LoadMeter;
 use crate::metrics::SearchMetrics;
@@ -55,6 +56,7 @@ pub(crate) struct SearcherNode {
     pub fan_outs: BoundedCache<(IndexUuid, u64), Arc<FanOut>>,
     /// Its one permit is held while this root has key filters built.
     pub filter_builds: Arc<Semaphore>,
+    pub directories: DirectoryLists,
     pub load_meter: LoadMeter,
     pub demands: SegmentDemands,
     pub points_in_time: PointsInTime,

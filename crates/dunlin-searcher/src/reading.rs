@@ -44,7 +44,7 @@ const PINNED_KIB_PER_CORE: usize = 64 << 10;
 /// A search that allows partial results gives up on a round in which no chunk arrives for half of its remaining time,
 /// within these bounds. After that it waits only the minimum.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(8);
+pub(crate) const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// A longer round on a saturated store needs `Ticket::admit_store_wait`. It is longer than a stall of the store.
 const MAX_UNADMITTED_ROUND_DURATION: Duration = Duration::from_secs(2);
 /// Its limit on searches, and the lower one while `Store::are_reads_paced`.

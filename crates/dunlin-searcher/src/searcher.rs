@@ -246,6 +246,7 @@ impl Searcher {
                 })
             }),
             cells: CellCache::new(cell_cache_bytes),
+            directories: crate::directories::DirectoryLists::new(peers.clone(), &config),
             seen_searches: create_cache(4 << 20, |_| 0),
             prefetch_counts: create_cache(1 << 20, |_| 0),
             miss_counts: create_cache(1 << 20, |_| 0),

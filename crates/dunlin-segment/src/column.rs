@@ -27,7 +27,7 @@ pub use fragment::TokenFragment;
 pub use frequencies::ClassFrequency;
 pub(crate) use numbers::write_integers;
 pub use numbers::{Number, NumberColumn};
-pub(crate) use part_sketch::PartSketch;
+pub(crate) use part_sketch::{PartSketch, list_parts};
 pub use postings::Postings;
 pub use selection::Selection;
 pub use strings::StringColumn;

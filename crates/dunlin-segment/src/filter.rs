@@ -10,9 +10,9 @@
 use dunlin_core::{ChunkRange, SegmentSummary};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Number;
 use crate::analyzer::{convert_to_lowercase_bytes, has_digit, visit_token_spans};
 use crate::column::PartSketch;
+use crate::{DirectoryKey, Number};
 
 pub(crate) const MAX_PARTITION_COUNT: usize = 64;
 const BLOCK_BYTES: usize = 32;
@@ -24,7 +24,7 @@ const MIN_IDENTIFIER_BYTES: usize = 6;
 const MIN_PART_BYTES: usize = 12;
 const MIN_WORD_BYTES: usize = 4;
 /// Smaller numbers are mostly sizes and durations, whose keys would be as large as their columns.
-const MIN_NUMBER_MAGNITUDE: u64 = 1_000_000;
+pub(crate) const MIN_NUMBER_MAGNITUDE: u64 = 1_000_000;
 /// No field type rounds a smaller magnitude up to `MIN_NUMBER_MAGNITUDE`, since rounding at most doubles a value.
 const SHORT_NUMBER_LIMIT: u64 = MIN_NUMBER_MAGNITUDE / 4;
 
@@ -62,7 +62,7 @@ fn hash_magnitude(magnitude: u64) -> Option<u64> {
 
 /// The absolute value of the integer part of `number`, saturated.
 #[inline]
-fn compute_magnitude(number: Number) -> u64 {
+pub(crate) fn compute_magnitude(number: Number) -> u64 {
     match number {
         Number::Integer(integer) => integer.unsigned_abs(),
         Number::Unsigned(integer) => integer,
@@ -247,6 +247,13 @@ impl FilterProbe {
     /// Whether the probe has a key other than a word, which few rows are likely to have.
     pub fn has_identifier(&self) -> bool {
         !self.is_empty() && !self.has_only_words
+    }
+
+    /// A key that a segment has if it matches a probe of tokens. `None` if directories omit all of them.
+    pub fn select_directory_key(&self) -> Option<DirectoryKey> {
+        let key = self.keys.iter().find(|key| key.fragment.is_none() || key.is_part)?;
+        (self.key_level == KeyLevel::Identifiers && !self.is_client_id)
+            .then(|| DirectoryKey::from_filter_hash(key.hash, self.has_fragment))
     }
 
     /// True if the probe rules nothing out.

@@ -14,6 +14,7 @@ mod bitmap;
 mod build;
 mod chunk;
 mod column;
+mod directory;
 mod document;
 mod filter;
 mod first_values;
@@ -41,6 +42,7 @@ pub use column::{
     ClassFrequency, Number, NumberColumn, OrderedDates, Postings, Selection, StringColumn, TemplateCodes,
     TokenFragment, TokenMatcher, ValueIndex, ValueType,
 };
+pub use directory::{DirectoryKey, DirectoryWriter, SegmentKeys, decode_directory_buckets};
 pub use document::field_paths::visit_field_paths;
 pub use document::{
     has_day_suffix, parse_timestamp, starts_like_date, validate_document, validate_document_with_format,

@@ -151,6 +151,11 @@ impl<'a> Shapes<'a> {
         })
     }
 
+    /// The text of the number of a [`SlotFormat::Irregular`] slot. It ends the literal, after punctuation or whitespace.
+    pub fn get_irregular_number(&self, slot: u32) -> &'a [u8] {
+        self.literals.get(slot).rsplit(|byte| b":,[ \t\r\n".contains(byte)).next().unwrap_or_default()
+    }
+
     pub fn get_shape_count(&self) -> u32 {
         self.shape_offsets.get_range_count()
     }

@@ -95,6 +95,10 @@ impl Cluster {
         *self.counts.lock().entry(name.into()).or_default() += count;
     }
 
+    pub fn get_count(&self, name: &str) -> u64 {
+        self.counts.lock().get(name).copied().unwrap_or_default()
+    }
+
     /// Forgets the nodes, and returns the counts of events.
     pub fn take_counts(&self) -> BTreeMap<String, u64> {
         let _machines = std::mem::take(&mut *self.machines.lock());

@@ -211,9 +211,15 @@ impl Write {
 }
 
 /// The same fields in the same order for every write, so an upsert also leaves exactly these bytes.
+/// It is long enough for identifier filters and id directories.
+pub fn compute_group_id(group: usize) -> usize {
+    1_000_000 + group
+}
+
 pub fn format_source(number: WriteNumber, key: &Key, timestamp_millis: i64) -> Bytes {
     let group = key.get_group();
-    format!(r#"{{"write":{number},"@timestamp":{timestamp_millis},"group":{group},"message":"line {number} of group {group}"}}"#).into()
+    let group_id = compute_group_id(group);
+    format!(r#"{{"write":{number},"@timestamp":{timestamp_millis},"group":{group_id},"message":"line {number} of group {group}"}}"#).into()
 }
 
 pub fn parse_write_number(source: &[u8]) -> Option<WriteNumber> {

@@ -77,6 +77,8 @@ impl Settings {
                 builds_indexes_eagerly: true,
                 min_run_segment_bytes: 0,
                 max_run_segment_count: 3,
+                max_direct_lookup_segment_count: 0,
+                directory_row_age: 0,
                 view_lease: indexer.view_lease,
                 ..SearcherConfig::default()
             },
@@ -109,6 +111,9 @@ impl Settings {
             manifest_page_bytes: random.choose_value([512, 4 << 10, standard.indexer.manifest_page_bytes]),
             history_age: random.choose_value([Duration::ZERO, standard.indexer.history_age]),
             min_checkpoint_index_count: random.choose_value([1, standard.indexer.min_checkpoint_index_count]),
+            min_directory_segment_count: 2,
+            directory_row_age: Duration::ZERO,
+            directory_quiet_period: Duration::from_secs(2),
             ..standard.indexer
         };
         let is_distributed = random.draw_bool(0.5);

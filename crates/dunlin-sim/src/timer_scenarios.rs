@@ -2,6 +2,7 @@
 //! since its commits would hide a step that an idle shard omits.
 
 mod field_types;
+mod id_directories;
 mod index_sets;
 
 use std::collections::BTreeSet;
@@ -63,6 +64,10 @@ pub enum TimerScenario {
     FieldKeepsType,
     /// Searches of 80 indexes, which skip buffered rows and segments by their keys, match exactly the live documents.
     IndexSetMatchesModel,
+    /// Look-ups agree with and without id directories, through changes of rows, crashes and damaged directories.
+    DirectoriesChangeNoResult,
+    /// An id directory with the keys of a deleted index leaves the bucket, although its owner crashes meanwhile.
+    DirectoryKeysErased,
 }
 
 /// Runs `scenario` on one indexer, with production's timers.
@@ -75,6 +80,9 @@ pub fn run_timer_scenario(seed: u64, scenario: TimerScenario) -> Report {
         Settings { indexer, searcher: SearcherConfig::default(), ..Settings::create_standard() };
     if scenario == TimerScenario::FieldKeepsType {
         settings.coordinator.shards_per_indexer = 4;
+    }
+    if matches!(scenario, TimerScenario::DirectoriesChangeNoResult | TimerScenario::DirectoryKeysErased) {
+        id_directories::adjust_settings(&mut settings);
     }
     let (cluster, violations) = (Cluster::new(&executor, settings), Arc::new(Mutex::new(Vec::new())));
     let (client, script_violations) = (Client { cluster: cluster.clone() }, violations.clone());
@@ -95,8 +103,10 @@ impl TimerScenario {
         match self {
             Self::IdleIndexKeepsIds => Promise::NoDuplicate,
             Self::FieldKeepsType | Self::IndexSetMatchesModel => Promise::Correctness,
+            Self::DirectoriesChangeNoResult => Promise::Correctness,
             Self::CrashDuringDeletionWait
             | Self::DeletedIdErased
+            | Self::DirectoryKeysErased
             | Self::DeletedIdErasedUnderWrites
             | Self::ConflictingIdErased => Promise::GarbageCollection,
             Self::PointInTimeAfterMerge
@@ -120,6 +130,8 @@ impl TimerScenario {
         match self {
             Self::IndexSetMatchesModel => client.check_index_sets().await,
             Self::FieldKeepsType => client.check_field_types().await,
+            Self::DirectoriesChangeNoResult => client.check_directory_lookups().await,
+            Self::DirectoryKeysErased => client.check_directory_erasure().await,
             Self::IdleIndexKeepsIds => {
                 let id_count = cluster.settings.indexer.id_window_threshold as usize * 41 / 40;
                 client.write_documents(AutoCreate::DataStream, ItemAction::Create, 0..id_count, 1).await?;

@@ -64,7 +64,9 @@ pub fn create_search_call(
 ) -> Result<SearchCall> {
     let query = match filter {
         Filter::All => serde_json::json!({"match_all": {}}),
-        Filter::Group(group) => serde_json::json!({"term": {"group": group}}),
+        Filter::Group(group) => {
+            serde_json::json!({"term": {"group": crate::history::compute_group_id(group)}})
+        }
         Filter::Since { millis } => serde_json::json!({"range": {"@timestamp": {"gte": millis}}}),
     };
     let body = serde_json::json!({"query": query, "size": size, "track_total_hits": true, "sort": [{"@timestamp": "desc"}]});

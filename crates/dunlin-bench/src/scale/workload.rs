@@ -37,6 +37,8 @@ const MERGE_TIMEOUT_MS: f64 = 600_000.0;
 const MERGE_QUIET_MS: f64 = 12_000.0;
 /// An index that has been quiet for a minute merges further, as old data would have long ago.
 const IDLE_MERGE_DELAY_MS: u64 = 65_000;
+/// Longer than the interval at which a shard plans its id directories.
+const DIRECTORY_QUIET_MS: f64 = 25_000.0;
 const MIN_MERGED_SHARE: f64 = 0.05;
 
 #[derive(clap::Args)]
@@ -200,6 +202,7 @@ impl LoadedCluster {
                 sleep_ms(5_000).await;
             }
             cluster.wait_for_merges().await?;
+            cluster.wait_for_directories().await?;
             cluster.nodes.restart_indexers_without_caches().await?;
         }
         cluster.nodes.restart_blob_service(&options.store_profile).await?;
@@ -264,6 +267,21 @@ impl LoadedCluster {
             }
             sleep_ms(1_000).await;
         }
+        Ok(())
+    }
+
+    /// Old data would have had its id directories long ago. Releases without them have no such metric.
+    async fn wait_for_directories(&self) -> Result<()> {
+        let (nodes, start_ms) = (&self.nodes, get_time_ms());
+        let mut busy_ms = start_ms;
+        while get_time_ms() < busy_ms + DIRECTORY_QUIET_MS {
+            let job_count = nodes.sum_metric(&nodes.indexers, "indexer_pending_directory_jobs").await;
+            if job_count.is_ok_and(|count| count > 0.0) {
+                busy_ms = get_time_ms();
+            }
+            sleep_ms(500).await;
+        }
+        eprintln!("Id directories took a further {:.0} s.", (busy_ms - start_ms) / 1e3);
         Ok(())
     }
 

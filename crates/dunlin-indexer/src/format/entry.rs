@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{Error, IndexUuid, NodeId, Result, SegmentId, Timestamp, format_error};
+use dunlin_core::{Error, IdDirectory, IndexUuid, NodeId, Result, SegmentId, Timestamp, format_error};
 use dunlin_protocol::{BatchOutcome, IndexMetadata, ObjectId, SegmentDeletes, SegmentEntry, SegmentLocation};
 use dunlin_schema::{FirstValues, Mapping};
 use roaring::RoaringBitmap;
@@ -31,6 +31,7 @@ pub(crate) enum Key {
     Mapping(u64),
     FirstValues(IndexUuid),
     PathReview(IndexUuid),
+    IdDirectory(SegmentId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,6 +68,14 @@ pub(crate) enum Value {
     FirstValues(FirstValues, Seeding),
     /// When the paths that no segment has are removed from those. `None` until that is scheduled.
     PathReview(Option<Timestamp>),
+    IdDirectory(StoredDirectory),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StoredDirectory {
+    pub directory: Arc<IdDirectory>,
+    /// Since when it has held the keys of a segment that the shard no longer has.
+    pub first_drop_time: Option<Timestamp>,
 }
 
 impl Value {

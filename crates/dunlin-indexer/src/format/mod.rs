@@ -21,3 +21,8 @@ use dunlin_store::layout;
 pub(crate) fn format_object_key(shard: ShardId, object: ObjectId) -> String {
     layout::format_data_key(shard, object.epoch, object.number)
 }
+
+/// The split object that holds the merged segment or the id directory `id`.
+pub(crate) fn compute_split_object(id: dunlin_core::SegmentId) -> ObjectId {
+    ObjectId { epoch: id.epoch, number: dunlin_store::layout::FIRST_SPLIT_NUMBER + id.number }
+}

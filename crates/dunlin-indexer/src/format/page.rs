@@ -15,7 +15,7 @@ use super::mirror::fetch_mirrored_object;
 use super::redundancy::{add_redundancy, select_record};
 
 /// Version 2 adds the entries of [`super::mapping_table`], and references to mappings. Version 3 adds [`super::redundancy`].
-/// Version 4 adds first values.
+/// Version 4 adds first values and id directories.
 const PAGE_FORMAT: RecordFormat = RecordFormat { name: "manifest page", magic: *b"DLMP", version: 4 };
 const CONCURRENT_READ_COUNT: usize = 128;
 /// One of the catalog's pages may have 8 MiB.

@@ -3,6 +3,7 @@
 //! Invariant: background reads of the store are bounded in number and rate for the whole node, so they never
 //! fill the store client's queues ahead of a look-up or a replay.
 
+mod directories;
 mod id_hashes;
 mod pacer;
 mod resident;
@@ -97,6 +98,19 @@ fn add_object_key(error: Error, entry: &SegmentEntry) -> Error {
     }
 }
 
+/// A segment or an id directory, and where its bytes are.
+#[derive(Clone, Copy)]
+struct StoredItem {
+    id: SegmentId,
+    location: SegmentLocation,
+}
+
+impl From<&SegmentEntry> for StoredItem {
+    fn from(entry: &SegmentEntry) -> Self {
+        Self { id: entry.summary.id, location: entry.location }
+    }
+}
+
 impl SegmentStorage {
     pub(crate) fn new(
         environment: &Environment,
@@ -150,12 +164,11 @@ impl SegmentStorage {
 
     async fn read_stored_range(
         &self,
-        entry: &SegmentEntry,
+        StoredItem { id: segment, location }: StoredItem,
         range: ChunkRange,
         priority: ReadPriority,
     ) -> Result<Bytes> {
-        let segment = entry.summary.id;
-        let SegmentLocation::Committed { object, offset } = entry.location else {
+        let SegmentLocation::Committed { object, offset } = location else {
             return Err(format_error!(SegmentUnavailable, "segment {segment} is no longer in memory"));
         };
         let key = format_object_key(segment.shard, object);
@@ -180,7 +193,7 @@ impl SegmentStorage {
     async fn read_stored_chunk(&self, entry: &SegmentEntry, chunk: ChunkRange) -> Result<Bytes> {
         let mut failed_reads = Vec::new();
         loop {
-            let bytes = self.read_stored_range(entry, chunk, ReadPriority::High).await?;
+            let bytes = self.read_stored_range(entry.into(), chunk, ReadPriority::High).await?;
             let Err(mut error) = verify_chunk(entry.summary.id, chunk, &bytes) else { return Ok(bytes) };
             failed_reads.push(bytes);
             if failed_reads.len() == MAX_CHUNK_READ_COUNT {
@@ -232,8 +245,8 @@ impl SegmentStorage {
 
     /// Reads a whole segment. The flag is true if it came from the store.
     pub(crate) async fn read_segment(&self, entry: &SegmentEntry) -> Result<(Bytes, bool)> {
-        self.read_in_background(entry, 0..entry.summary.byte_count, |bytes| {
-            verify_segment(&entry.summary, bytes)
+        self.read_in_background(entry.into(), 0..entry.summary.byte_count, |bytes| {
+            verify_segment(&entry.summary, bytes).map_err(|error| add_object_key(error, entry))
         })
         .await
     }
@@ -243,17 +256,17 @@ impl SegmentStorage {
         entry: &SegmentEntry,
         range: Range<u64>,
     ) -> Result<Bytes> {
-        self.read_in_background(entry, range, |_| Ok(())).await.map(|(bytes, _)| bytes)
+        self.read_in_background(entry.into(), range, |_| Ok(())).await.map(|(bytes, _)| bytes)
     }
 
     /// `verify` is applied to bytes from the store, for which the flag is true.
     async fn read_in_background(
         &self,
-        entry: &SegmentEntry,
+        item: StoredItem,
         range: Range<u64>,
         verify: impl FnOnce(&Bytes) -> Result<()>,
     ) -> Result<(Bytes, bool)> {
-        let (id, byte_count) = (entry.summary.id, range.end - range.start);
+        let (id, byte_count) = (item.id, range.end - range.start);
         let length = u32::try_from(byte_count)
             .map_err(|_| format_error!(Corrupt, "a range of segment {id} has {byte_count} bytes"))?;
         let range = ChunkRange { offset: range.start, length };
@@ -267,7 +280,7 @@ impl SegmentStorage {
         let reads: Vec<_> = (range.offset..end)
             .step_by(BACKGROUND_PART_BYTES as usize)
             .map(|offset| ChunkRange { offset, length: (end - offset).min(BACKGROUND_PART_BYTES) as u32 })
-            .map(|part| self.read_background_part(entry, part))
+            .map(|part| self.read_background_part(item, part))
             .collect();
         let mut parts = stream::iter(reads).buffered(CONCURRENT_PART_COUNT);
         let mut bytes = Vec::with_capacity(byte_count as usize);
@@ -275,11 +288,11 @@ impl SegmentStorage {
             bytes.extend_from_slice(&part);
         }
         let bytes = Bytes::from(bytes);
-        verify(&bytes).map_err(|error| add_object_key(error, entry))?;
+        verify(&bytes)?;
         Ok((bytes, true))
     }
 
-    async fn read_background_part(&self, entry: &SegmentEntry, part: ChunkRange) -> Result<Bytes> {
+    async fn read_background_part(&self, item: StoredItem, part: ChunkRange) -> Result<Bytes> {
         if u64::from(part.length) >= MIN_PACED_READ_BYTES {
             let slowdown = if self.is_congested.load(Ordering::Relaxed) { CONGESTION_SLOWDOWN } else { 1 };
             let (cost, now) = (u64::from(part.length) * slowdown, self.environment.get_monotonic_time());
@@ -287,7 +300,7 @@ impl SegmentStorage {
             self.environment.sleep(delay).await;
         }
         let _permit = self.background_permits.acquire().await;
-        self.read_stored_range(entry, part, ReadPriority::Low).await
+        self.read_stored_range(item, part, ReadPriority::Low).await
     }
 
     /// `bytes` are whole chunks.

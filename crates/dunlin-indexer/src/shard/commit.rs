@@ -166,6 +166,9 @@ impl Committer {
             if let Some(Value::Segment(segment)) = &change.1 {
                 objects.count_segment(segment, 1);
             }
+            if let Key::IdDirectory(id) = change.0 {
+                objects.record_directory(id, change.1.is_some());
+            }
             if let Some(segment) = self.manifest.apply_change(change)? {
                 objects.count_segment(&segment, -1);
             }
@@ -265,6 +268,7 @@ impl Shard {
             || !state.checkpoints.is_empty()
             || state.has_forgotten_ids()
             || state.has_changed_first_values()
+            || state.has_changed_directories()
             || committer.has_removed_ids
             || committer.manifest.has_overridden_ids()
             || objects.has_unrecorded_waits();
@@ -357,7 +361,7 @@ impl Shard {
                 (Key::Segment(segment.get_id()), Some(Value::Segment(segment.clone())))
             });
         self.apply_tombstone_changes(committer, tombstone_changes).await?;
-        let mut object_changes = ObjectChanges { new_bundles, ..ObjectChanges::default() };
+        let mut object_changes = ObjectChanges::from_new_bundles(new_bundles);
         committer.apply_changes(
             changes.into_iter().chain(checkpoint_changes).chain(bundle_changes).chain(segment_changes),
             &mut object_changes,

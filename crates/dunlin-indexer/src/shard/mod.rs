@@ -9,6 +9,7 @@ mod expunge;
 mod first_values;
 mod get;
 pub(crate) mod history;
+mod id_directories;
 pub(crate) mod id_hashes;
 mod log_payload;
 mod maintenance;
@@ -41,6 +42,7 @@ use tokio::sync::Notify;
 
 use self::commit::CommitState;
 use self::history::{ClaimedHead, HistoryCell};
+use self::id_directories::DirectoryBuilder;
 use self::id_hashes::IdLoader;
 use self::maintenance::GarbageCollector;
 use self::merge::{MergeState, Merger};
@@ -188,8 +190,10 @@ impl Shard {
             if let Ok(history) = self.wait_for_history().await {
                 let merger = Merger { shard: &self, history };
                 let garbage_collector = GarbageCollector { shard: &self, history };
+                let directory_builder = DirectoryBuilder { shard: &self, history };
                 futures::join!(
                     merger.run_merges(),
+                    directory_builder.run_directories(),
                     garbage_collector.run_maintenance(self.serving_time),
                     self.run_path_reviews(),
                     warm_shard(&self, is_failover)

@@ -19,7 +19,7 @@ use super::history::History;
 use super::merge::Merger;
 use crate::format::bundle::encode_directory;
 use crate::format::entry::decode_deleted_rows;
-use crate::format::format_object_key;
+use crate::format::{compute_split_object, format_object_key};
 use crate::segment_storage::PinnedSegment;
 
 /// A split object that is being uploaded. Dropping it makes the object garbage. A part is never renamed: after an
@@ -47,10 +47,10 @@ impl Drop for SplitUpload<'_> {
 
 impl<'a> SplitUpload<'a> {
     /// Also returns the id of the segment, which determines the prefix of every part.
-    fn start(&Merger { shard, history }: &Merger<'a>) -> (Self, SegmentId) {
+    pub(super) fn start(shard: &'a Shard, history: &'a History) -> (Self, SegmentId) {
         let (segment, object) = loop {
             let segment = shard.allocate_segment_id();
-            let object = ObjectId { epoch: segment.epoch, number: FIRST_SPLIT_NUMBER + segment.number };
+            let object = compute_split_object(segment);
             if !shard.node.store.is_prefix_avoided(&format_object_key(shard.id, object)) {
                 break (segment, object);
             }
@@ -74,7 +74,7 @@ impl<'a> SplitUpload<'a> {
     }
 
     /// Uploads every full part but the last, which must remain for the directory.
-    async fn append_bytes(&mut self, segment: SegmentId, mut bytes: Bytes) -> Result<()> {
+    pub(super) async fn append_bytes(&mut self, segment: SegmentId, mut bytes: Bytes) -> Result<()> {
         let offset = self.part_count * PART_BYTES + self.count_pending_bytes();
         self.shard.node.segments.cache_range(segment, offset, bytes.clone()).await;
         while self.count_pending_bytes() + bytes.len() as u64 > PART_BYTES {
@@ -85,7 +85,7 @@ impl<'a> SplitUpload<'a> {
         Ok(())
     }
 
-    async fn upload_part(&mut self) -> Result<()> {
+    pub(super) async fn upload_part(&mut self) -> Result<()> {
         let (node, byte_count) = (&self.shard.node, self.count_pending_bytes());
         let key = layout::format_part_key(&format_object_key(self.shard.id, self.object), self.part_count);
         node.upload_limiter.wait_before_merge_part(&self.shard.log).await;
@@ -114,7 +114,7 @@ impl Merger<'_> {
         let readers = try_join_all(inputs.iter().map(|input| storage.open_reader(&input.entry))).await?;
         let deleted_rows = inputs.iter().map(|input| decode_deleted_rows(&input.entry).map(Some));
         let readers = readers.into_iter().zip(deleted_rows.collect::<Result<Vec<_>>>()?).collect();
-        let (mut upload, id) = SplitUpload::start(self);
+        let (mut upload, id) = SplitUpload::start(self.shard, self.history);
         let mut merge = StreamingMerge::new(id, mapping, readers, GroupLimits::default());
         let mut input_bytes = Vec::<(usize, u64, Bytes)>::new();
         loop {

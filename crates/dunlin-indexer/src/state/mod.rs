@@ -39,7 +39,7 @@ use self::tombstones::Tombstones;
 use self::views::{ListChange, Views};
 use crate::accounting::{Reservation, WriteRate};
 use crate::format::arrival_history::ArrivalHistory;
-use crate::format::entry::{IndexSettings, Key, SenderState, Value};
+use crate::format::entry::{IndexSettings, Key, SenderState, StoredDirectory, Value};
 use crate::format::head::Head;
 use crate::format::manifest::Manifest;
 use crate::format::record::{BatchRecord, Record};
@@ -135,6 +135,7 @@ pub(crate) struct ShardState {
     pub uncommitted_seeds: first_values::UncommittedSeeds,
     /// See [`Value::PathReview`].
     path_reviews: BTreeMap<IndexUuid, Option<Timestamp>>,
+    pub id_directories: BTreeMap<SegmentId, StoredDirectory>,
     /// The keys, other than those of segments and tombstones, that the next commit writes.
     pub changed_keys: BTreeSet<Key>,
     /// The segments that the next commit writes or removes.
@@ -176,6 +177,7 @@ impl ShardState {
             expunge_times: BTreeMap::new(),
             uncommitted_seeds: Default::default(),
             path_reviews: BTreeMap::new(),
+            id_directories: BTreeMap::new(),
             changed_keys: BTreeSet::new(),
             changed_segments: BTreeMap::new(),
             uploaded_objects: Vec::new(),
@@ -235,6 +237,9 @@ impl ShardState {
                 }
             }
             (&Key::PathReview(uuid), &Value::PathReview(time)) => drop(self.path_reviews.insert(uuid, time)),
+            (&Key::IdDirectory(id), Value::IdDirectory(stored)) => {
+                drop(self.id_directories.insert(id, stored.clone()))
+            }
             (_, Value::Segment(segment)) => match self.indexes.get_mut(&segment.index) {
                 Some(index) => {
                     index.insert_segment(LiveSegment::new(segment.clone(), None));
@@ -277,6 +282,7 @@ impl ShardState {
                 Some(Value::FirstValues(index.first_values.clone(), index.seeding))
             }
             Key::PathReview(uuid) => self.path_reviews.get(uuid).copied().map(Value::PathReview),
+            Key::IdDirectory(id) => self.id_directories.get(id).cloned().map(Value::IdDirectory),
             Key::Segment(_) | Key::Object(_) | Key::Checkpoint(_) | Key::Tombstone(..) | Key::Mapping(_) => {
                 None
             }
@@ -466,6 +472,10 @@ impl ShardState {
     pub(crate) fn publish_list_change(&mut self, change: ListChange) {
         self.record_list_change(&change);
         self.views.lock().apply_change(change);
+    }
+
+    pub(crate) fn has_changed_directories(&self) -> bool {
+        self.changed_keys.range(Key::IdDirectory(SegmentId::default())..).next().is_some()
     }
 
     /// Whether the next commit may remove a document's id from the manifest.

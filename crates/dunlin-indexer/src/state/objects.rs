@@ -12,11 +12,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use dunlin_core::MonotonicTime;
+use dunlin_core::{MonotonicTime, SegmentId};
 use dunlin_protocol::ObjectId;
 use dunlin_store::layout::FIRST_SPLIT_NUMBER;
 
 use crate::IndexerConfig;
+use crate::format::compute_split_object;
 use crate::format::entry::{Change, Key, ObjectWait, Segment, Sparseness, Value};
 use crate::format::head::Head;
 use crate::format::manifest::Manifest;
@@ -53,9 +54,20 @@ pub(crate) struct ObjectChanges {
     /// Changes of each bundle's live bytes.
     pub live_bytes: BTreeMap<ObjectId, i64>,
     pub replaced_pages: Vec<ObjectId>,
+    /// Whether the head lists each id directory whose entry changed. Its object is live or garbage as a whole.
+    directories: BTreeMap<ObjectId, bool>,
 }
 
 impl ObjectChanges {
+    pub(crate) fn from_new_bundles(new_bundles: Vec<(ObjectId, u64)>) -> Self {
+        Self { new_bundles, ..Self::default() }
+    }
+
+    pub(crate) fn record_directory(&mut self, id: SegmentId, is_listed: bool) {
+        self.directories.insert(compute_split_object(id), is_listed);
+        self.live_bytes.entry(compute_split_object(id)).or_default();
+    }
+
     /// `sign` is 1 for an entry that was added to the manifest, and -1 for one that was removed.
     pub(crate) fn count_segment(&mut self, segment: &Segment, sign: i64) {
         if let Some(object) = segment.get_object() {
@@ -128,6 +140,7 @@ impl ObjectTable {
                     }
                 }
                 (_, Value::Segment(segment)) => changes.count_segment(segment, 1),
+                (&Key::IdDirectory(id), _) => changes.record_directory(id, true),
                 _ => {}
             }
         }
@@ -220,7 +233,10 @@ impl ObjectTable {
         }
         for (object, change) in changes.live_bytes {
             let Some(usage) = self.live_bundles.get_mut(&object) else { continue };
-            usage.live_bytes = usage.live_bytes.saturating_add_signed(change);
+            usage.live_bytes = match changes.directories.get(&object) {
+                Some(&is_listed) => usage.byte_count * u64::from(is_listed),
+                None => usage.live_bytes.saturating_add_signed(change),
+            };
             if change != 0 {
                 self.erasure_times.remove(&object);
             }

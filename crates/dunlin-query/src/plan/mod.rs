@@ -3,6 +3,7 @@
 pub(crate) mod aggregation;
 mod cost;
 mod deletion;
+mod directory_condition;
 pub(crate) mod field;
 mod index_names;
 pub(crate) mod inferred;
@@ -33,6 +34,7 @@ use node::{BoolNode, BoundField, Node};
 use query::extract_time_range;
 use xxhash_rust::xxh3::xxh3_128;
 
+pub use self::directory_condition::DirectoryCondition;
 use crate::*;
 
 /// Immutable, and valid for every index with the schema that it was compiled against.

@@ -25,6 +25,7 @@ enum NumberMatch {
 /// For a leaf that compares numbers only with long integers: one probe for each of those.
 pub(crate) struct NumberProbes {
     pub probes: Vec<FilterProbe>,
+    pub magnitudes: Vec<u64>,
     integer_match: NumberMatch,
     float_match: NumberMatch,
 }
@@ -37,9 +38,9 @@ impl NumberProbes {
         if !(1..=MAX_PROBE_COUNT).contains(&values.len()) {
             return None;
         }
-        let probes =
-            values.map(|magnitude| FilterProbe::from_magnitude(magnitude?)).collect::<Option<_>>()?;
-        Some(Self { probes, integer_match, float_match })
+        let magnitudes: Vec<_> = values.collect::<Option<_>>()?;
+        let probes = magnitudes.iter().copied().map(FilterProbe::from_magnitude).collect::<Option<_>>()?;
+        Some(Self { probes, magnitudes, integer_match, float_match })
     }
 
     /// Whether a group that passes none of the probes has no match in `column`.

@@ -11,18 +11,18 @@ use crate::harness::*;
 
 const LIMITS: GroupLimits = GroupLimits { max_rows: 2, max_source_bytes: 1 << 20, chunk_bytes: 64 };
 /// Each is stored as a JSON number and as a string, and is searched for.
-const NUMBERS: &str = "7 999999 999999.99 1000000 1234567 -1234567 1234567.0 1234567.5 1.234567e6 1e-1234567 \
+pub const NUMBERS: &str = "7 999999 999999.99 1000000 1234567 -1234567 1234567.0 1234567.5 1.234567e6 1e-1234567 \
     16777216 16777217 20000000 20000000.5 123456789012345 9007199254740992 9007199254740993 \
     9223372036854775807 -9223372036854775808 -9223372036854775809 18446744073709551615 18446744073709551616";
-const STRINGS: [&str; 6] =
+pub const STRINGS: [&str; 6] =
     ["01234567", "+1234567", "Deadlock", "ÉCHEC total", "disk is full", "java.io.Failure"];
 
-fn create_request(field: &str, predicate: Predicate) -> SearchRequest {
+pub fn create_request(field: &str, predicate: Predicate) -> SearchRequest {
     let query = Query::from_predicate(field, predicate);
     SearchRequest { query, size: 0, track_total_hits: TrackTotalHits::Exact, ..SearchRequest::default() }
 }
 
-fn list_predicates(text: &str) -> [Predicate; 3] {
+pub fn list_predicates(text: &str) -> [Predicate; 3] {
     let value = Literal::from_text(text);
     [
         Predicate::Term { value: value.clone(), is_case_insensitive: false },
@@ -31,7 +31,7 @@ fn list_predicates(text: &str) -> [Predicate; 3] {
     ]
 }
 
-fn create_mapping(field_type: Option<FieldType>) -> Mapping {
+pub fn create_mapping(field_type: Option<FieldType>) -> Mapping {
     let mut mapping = Mapping::default();
     if let Some(field_type) = field_type {
         mapping.fields.insert("id".into(), FieldMapping::new(field_type));
@@ -40,7 +40,7 @@ fn create_mapping(field_type: Option<FieldType>) -> Mapping {
 }
 
 /// `None` if the field's type refuses the request.
-fn count_matches(request: &SearchRequest, mapping: &Mapping, segments: &[Segment]) -> Option<u64> {
+pub fn count_matches(request: &SearchRequest, mapping: &Mapping, segments: &[Segment]) -> Option<u64> {
     Some(run_search(request, mapping, segments, &mut Access::Plain).ok()?.total.unwrap().value)
 }
 

@@ -2,6 +2,7 @@
 
 mod column_indexes;
 mod cost;
+mod directory_conditions;
 mod examples;
 mod field_kinds;
 mod filter_keys;

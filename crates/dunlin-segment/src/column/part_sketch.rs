@@ -20,7 +20,7 @@ use crate::packed::StringTable;
 const LENGTH_CLASS_COUNT: usize = 48;
 const CLASS_COUNT: usize = 256;
 
-fn list_parts(token: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(crate) fn list_parts(token: &[u8]) -> impl Iterator<Item = &[u8]> {
     token.split(|byte| !byte.is_ascii_alphanumeric()).filter(|part| !part.is_empty())
 }
 

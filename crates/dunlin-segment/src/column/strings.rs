@@ -111,6 +111,23 @@ impl<'a> StringColumn<'a> {
         matches!(self.entries, Entries::StaleText(_))
     }
 
+    /// Calls `visit` with each distinct token that has a digit. Returns false, without a call, unless the column is text.
+    pub(crate) fn visit_variables(&self, mut visit: impl FnMut(&[u8])) -> bool {
+        let Entries::Text(text) = &self.entries else { return false };
+        (0..text.variables.len()).for_each(|variable| visit(text.variables.get(variable)));
+        true
+    }
+
+    /// False only if the entry spells neither. It rebuilds no text.
+    #[inline]
+    pub(crate) fn may_be_number_or_date(&self, ordinal: u32) -> bool {
+        let Entries::Text(text) = &self.entries else { return true };
+        let template = text.template_ids.get_u32(ordinal);
+        // `1.e+9` has the most tokens of all spellings of a number. A date starts with a variable.
+        text.count_tokens(template) <= 3
+            || text.is_placeholder(text.elements.get_u32(text.get_element_range(template).start))
+    }
+
     pub(crate) fn has_entry_per_value(&self) -> bool {
         self.ordinals.is_none()
     }

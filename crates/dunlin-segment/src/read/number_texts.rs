@@ -66,9 +66,7 @@ impl NumberTexts<'_> {
         if let SlotFormat::Number(style) = self.shapes.get_format(slot) {
             write_number(number, style, buffer);
         } else {
-            // The literal ends with the number, after punctuation or whitespace.
-            let mut parts = self.shapes.literals.get(slot).rsplit(|byte| b":,[ \t\r\n".contains(byte));
-            buffer.extend_from_slice(parts.next().unwrap_or_default());
+            buffer.extend_from_slice(self.shapes.get_irregular_number(slot));
         }
         str::from_utf8(buffer).unwrap_or_default()
     }

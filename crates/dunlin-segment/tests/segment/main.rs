@@ -1,6 +1,7 @@
 //! Seeded tests of the public API against a model of the documents.
 
 mod corruption;
+mod directories;
 mod escape_sequences;
 mod first_values;
 mod fixture;
