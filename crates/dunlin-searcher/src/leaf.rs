@@ -248,10 +248,12 @@ impl<'a> Execution<'a> {
             ticket
                 .admit_work(Duration::from_nanos(plan.estimate_cost(&entry.summary, row_count, || None)))?;
         }
+        let is_set = indexes.len() >= node.config.min_set_index_count;
         // Dashboards and alerts repeat. Most searches for hits do not, so those are cached from their second run.
         let is_repeated = || {
             let key = mix_hashes(
-                compute_routing_key(indexes),
+                // A leaf gets only those of a set's indexes that have a task, which vary.
+                if is_set { ticket.get_tenant() } else { compute_routing_key(indexes) },
                 plans.first().map_or(0, |plan| plan.get_routing_hash()),
             );
             node.seen_searches.get(&key).map_or_else(
@@ -262,7 +264,9 @@ impl<'a> Execution<'a> {
                 |()| true,
             )
         };
-        let results = node.results.as_ref().filter(|_| request.size == 0 || is_repeated());
+        // So are searches of many indexes, each of which would add thousands of entries.
+        let is_likely_repeated = request.size == 0 && !is_set;
+        let results = node.results.as_ref().filter(|_| is_likely_repeated || is_repeated());
         let memory = ticket.limits.memory.create_part();
         let progress = Mutex::new(Progress { memory, response: LeafResponse::default(), cost: PRIOR_COST });
 

@@ -70,7 +70,10 @@ impl<'a> Placement<'a> {
                 }));
             }
         }
-        if request.prefers_oldest_first() {
+        if request.size == 0 && snapshot.parts.iter().any(|part| part.selected.is_some()) {
+            // Indexes ascend by name, so a bucket per index is appended to the merged result, not inserted.
+            tasks.sort_by_key(|task| task.index);
+        } else if request.prefers_oldest_first() {
             tasks.sort_by_key(|task| task.entry.summary.time_range.start);
         } else if snapshot.parts.len() > 1 {
             tasks.sort_by_key(|task| Reverse(task.entry.summary.time_range.end));

@@ -10,9 +10,10 @@
 use dunlin_core::HashMap;
 use dunlin_json::Scalar;
 use serde::{Deserialize, Serialize};
+use wide::u8x16;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::filter::{compute_block_bits, may_contain};
+use crate::filter::{compute_block_bits, may_contain, remove_repeated_hashes};
 use crate::kernels::prefetch_elements;
 use crate::{ChunkSource, MAX_TOKEN_CHARACTERS, MissingChunks, Number, ReadResult, SegmentReader, ValueType};
 
@@ -22,26 +23,74 @@ const MIN_WORD_BYTES: usize = 4;
 const BLOCK_BYTES: usize = 32;
 const KEYS_PER_BLOCK: usize = 16;
 
-/// `token` has at most `MAX_TOKEN_CHARACTERS` characters, or is lowercased.
+#[inline]
+fn mix_word(hash: u64, word: u64) -> u64 {
+    let product = u128::from(hash ^ word) * 0x9e37_79b9_7f4a_7c15;
+    product as u64 ^ (product >> 64) as u64
+}
+
+/// `run` has only ASCII letters and digits. `None` if it is too short for a key.
+#[inline]
+fn hash_run(run: &[u8]) -> Option<u64> {
+    // Digits and lowercase letters have the first bit, and only letters have the second.
+    const LOWERCASE_BITS: u64 = u64::from_ne_bytes([0x20; 8]);
+    const LETTER_BITS: u64 = u64::from_ne_bytes([0x40; 8]);
+    let last_word = match run.last_chunk() {
+        Some(word) => u64::from_le_bytes(*word),
+        None => {
+            let halves = [run.first_chunk::<MIN_WORD_BYTES>()?, run.last_chunk()?];
+            let [first, last] = halves.map(|half| u64::from(u32::from_le_bytes(*half)));
+            first | last << 32
+        }
+    };
+    if run.len() < MIN_IDENTIFIER_BYTES && last_word & LETTER_BITS != LETTER_BITS {
+        return None;
+    }
+    let words = run.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word)).chain([last_word]);
+    let hash = words.fold(mix_word(run.len() as u64, 0), |hash, word| mix_word(hash, word | LOWERCASE_BITS));
+    Some(mix_word(hash, 0))
+}
+
+/// A bit for each ASCII letter or digit among the first 16 of `bytes`.
+#[inline]
+fn find_alphanumeric_bytes(bytes: &[u8]) -> u32 {
+    let pad_block = || {
+        let mut block = [0; 16];
+        block[..bytes.len()].copy_from_slice(bytes);
+        block
+    };
+    let block = u8x16::from_array(bytes.first_chunk().copied().unwrap_or_else(pad_block));
+    let is_within = |values: u8x16, first: u8, count: u8| {
+        let offsets = values - u8x16::splat(first);
+        offsets.min(u8x16::splat(count - 1)).simd_eq(offsets)
+    };
+    (is_within(block | u8x16::splat(0x20), b'a', 26) | is_within(block, b'0', 10)).to_bitmask()
+}
+
+/// Appends a key for each long enough run of `token`, in any case.
 pub fn append_token_keys(token: &str, keys: &mut Vec<u64>) {
-    for run in token.as_bytes().split(|byte| !byte.is_ascii_alphanumeric()) {
-        if run.len() >= MIN_IDENTIFIER_BYTES
-            || run.len() >= MIN_WORD_BYTES && run.iter().all(u8::is_ascii_alphabetic)
-        {
-            keys.push(
-                match run.iter().fold(false, |has_uppercase, byte| has_uppercase | byte.is_ascii_uppercase())
-                {
-                    true => xxh3_64(&run.to_ascii_lowercase()),
-                    false => xxh3_64(run),
-                },
-            );
+    let (bytes, mut run_start) = (token.as_bytes(), None);
+    if bytes.len() < MIN_WORD_BYTES {
+        return;
+    }
+    for offset in (0..bytes.len()).step_by(16) {
+        let mask = find_alphanumeric_bytes(&bytes[offset..]);
+        let mut boundaries = (mask ^ (mask << 1 | u32::from(run_start.is_some()))) & 0xffff;
+        while boundaries != 0 {
+            let position = offset + boundaries.trailing_zeros() as usize;
+            match run_start.take() {
+                Some(start) => keys.extend(hash_run(&bytes[start..position])),
+                None => run_start = Some(position),
+            }
+            boundaries &= boundaries - 1;
         }
     }
+    keys.extend(run_start.and_then(|start| hash_run(&bytes[start..])));
 }
 
 pub fn append_string_keys(text: &str, keys: &mut Vec<u64>) {
     // Without escape sequences and split words, the analyzer divides no run of ASCII text.
-    let is_plain = text.bytes().fold(true, |is_plain, byte| is_plain & byte.is_ascii() & (byte != 0x1b));
+    let is_plain = text.is_ascii() && memchr::memchr(0x1b, text.as_bytes()).is_none();
     let has_long_word = || text.split_ascii_whitespace().any(|word| word.len() > MAX_TOKEN_CHARACTERS);
     if is_plain && (text.len() <= MAX_TOKEN_CHARACTERS || !has_long_word()) {
         return append_token_keys(text, keys);
@@ -109,7 +158,8 @@ impl RowKeys {
 
     fn add_string(&mut self, path: PathHash, text: &str) {
         append_string_keys(text, &mut self.keys);
-        match text.parse().ok().filter(|number: &f64| number.is_finite()) {
+        let may_be_number = matches!(text.as_bytes().last(), Some(b'0'..=b'9' | b'.'));
+        match may_be_number.then(|| text.parse().ok()).flatten().filter(|number: &f64| number.is_finite()) {
             Some(number) => {
                 self.keys.push(path.get_quoted_number_key());
                 self.add_number(path, number);
@@ -129,8 +179,7 @@ pub struct KeyFilter {
 
 impl KeyFilter {
     fn new(RowKeys { mut keys, bounds }: RowKeys) -> Self {
-        keys.sort_unstable();
-        keys.dedup();
+        remove_repeated_hashes(&mut keys, 0);
         let blocks = vec![[0; BLOCK_BYTES]; keys.len().div_ceil(KEYS_PER_BLOCK).max(1)].into();
         let mut filter = Self { blocks, bounds: bounds.into_iter().collect() };
         filter.bounds.sort_unstable();
@@ -193,5 +242,33 @@ impl SegmentReader {
             }
         }
         missing.into_result().map(|()| KeyFilter::new(keys))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_are_those_of_the_long_runs_in_lowercase() {
+        let (mut random, mut runs_by_key) = (fastrand::Rng::with_seed(1), HashMap::default());
+        for _ in 0..20_000 {
+            let characters = "azAZ09bcdefghijk345/:@[`{ é";
+            let text: String = (0..random.usize(..70))
+                .filter_map(|_| random.choice(Vec::from_iter(characters.chars())))
+                .collect();
+            let lowercase = text.to_ascii_lowercase();
+            let runs = lowercase.split(|character: char| !character.is_ascii_alphanumeric());
+            let has_key = |run: &&str| {
+                run.len() >= 6 || run.len() >= 4 && run.bytes().all(|byte| byte.is_ascii_alphabetic())
+            };
+            let (runs, mut keys) = (Vec::from_iter(runs.filter(has_key)), Vec::new());
+            append_token_keys(&text, &mut keys);
+            assert_eq!(keys.len(), runs.len(), "{text}");
+            for (key, run) in keys.into_iter().zip(runs) {
+                assert_eq!(Some(key), hash_run(run.as_bytes()), "{text}");
+                assert_eq!(runs_by_key.entry(key).or_insert_with(|| run.to_owned()), run);
+            }
+        }
     }
 }

@@ -183,7 +183,10 @@ impl Request<'_> {
                 || sequence > requirement.get_sequence(shard)
                 || sequence <= self.session.get_connection_sequence(shard)
         };
-        for &shard in response.indexes.iter().flat_map(|index| &index.shards).filter(is_checked) {
+        // Thousands of indexes share a shard, and each may have a failure.
+        let shards: dunlin_core::HashSet<_> =
+            response.indexes.iter().flat_map(|index| &index.shards).collect();
+        for &shard in shards.into_iter().filter(is_checked) {
             read.advance_shard(shard, response.session.get_sequence(shard));
         }
         self.session.record_search(&read);
