@@ -5,39 +5,48 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{Environment, HashMap, Result, format_error};
+use dunlin_core::{Environment, HashMap, Result, TaskGuard, format_error};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 
 /// Searches of fewer indexes are admitted only by the scheduler.
 pub(crate) const MIN_WIDE_INDEX_COUNT: usize = 512;
-/// The sum over one tenant's running searches on one node. A larger search runs alone.
-const MAX_RUNNING_INDEX_COUNT: usize = 8_192;
-/// Running and queued, for one tenant on one node.
-const MAX_SEARCH_COUNT: usize = 32;
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The sum over one tenant's admitted searches on one node. A larger search runs alone.
+const MAX_RUNNING_INDEX_COUNT: usize = 32_768;
+/// A tenant's queue on one node holds this many times as much.
+const QUEUE_FACTOR: usize = 8;
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(8);
+/// The work per index is at a search's start. A longer one mostly waits for the store, and only the scheduler counts it.
+const MAX_PERMIT_DURATION: Duration = Duration::from_secs(2);
+
+/// Each has one permit per index.
+struct TenantPermits {
+    running: Arc<Semaphore>,
+    queued: Semaphore,
+}
 
 #[derive(Default)]
 pub(crate) struct WideAdmission {
-    /// By tenant, with one permit per index.
-    semaphores: Mutex<HashMap<Option<String>, Arc<Semaphore>>>,
+    tenants: Mutex<HashMap<Option<String>, Arc<TenantPermits>>>,
 }
 
 impl WideAdmission {
-    /// Fails with `Overloaded` if the queue of `tenant` is full, or after `QUEUE_TIMEOUT`.
+    /// The search counts until the guard is dropped, for at most `MAX_PERMIT_DURATION`. Fails with `Overloaded` if the queue
+    /// of `tenant` is full, or after `QUEUE_TIMEOUT`.
     pub(crate) async fn admit_search(
         &self,
         environment: &Environment,
         tenant: Option<String>,
         index_count: usize,
-    ) -> Result<OwnedSemaphorePermit> {
-        let semaphore = {
-            let mut semaphores = self.semaphores.lock();
-            semaphores.retain(|_, semaphore| Arc::strong_count(semaphore) > 1);
-            semaphores
-                .entry(tenant)
-                .or_insert_with(|| Arc::new(Semaphore::new(MAX_RUNNING_INDEX_COUNT)))
-                .clone()
+    ) -> Result<TaskGuard> {
+        let permits = {
+            let mut tenants = self.tenants.lock();
+            tenants.retain(|_, permits| Arc::strong_count(permits) > 1);
+            let create_permits = || TenantPermits {
+                running: Arc::new(Semaphore::new(MAX_RUNNING_INDEX_COUNT)),
+                queued: Semaphore::new(QUEUE_FACTOR * MAX_RUNNING_INDEX_COUNT),
+            };
+            tenants.entry(tenant).or_insert_with(|| Arc::new(create_permits())).clone()
         };
         let create_error = || {
             format_error!(
@@ -45,15 +54,47 @@ impl WideAdmission {
                 "cannot search {index_count} indexes now: the caller has too many searches of {MIN_WIDE_INDEX_COUNT} or more indexes in progress"
             )
         };
-        // The map holds one reference, and each search one.
-        if Arc::strong_count(&semaphore) > 1 + MAX_SEARCH_COUNT {
-            return Err(create_error());
-        }
-        let permit = semaphore.acquire_many_owned(index_count.min(MAX_RUNNING_INDEX_COUNT) as u32);
-        environment
-            .run_with_timeout(QUEUE_TIMEOUT, permit)
-            .await
-            .and_then(|permit| permit.ok())
-            .ok_or_else(create_error)
+        let permit_count = index_count.min(MAX_RUNNING_INDEX_COUNT) as u32;
+        let queue_permit = permits.queued.try_acquire_many(permit_count).map_err(|_| create_error())?;
+        let permit = environment
+            .run_with_timeout(QUEUE_TIMEOUT, permits.running.clone().acquire_many_owned(permit_count))
+            .await;
+        let permit = permit.ok_or_else(create_error)?;
+        drop(queue_permit);
+        let timer_environment = environment.clone();
+        Ok(environment.spawn_guarded_task(async move {
+            timer_environment.sleep(MAX_PERMIT_DURATION).await;
+            drop((permit, permits));
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dunlin_core::ErrorKind;
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn queues_and_refuses_only_the_searches_of_the_busy_tenant() {
+        let (environment, admission) = (&Environment::create_seeded(0), WideAdmission::default());
+        let start_time = environment.get_monotonic_time();
+        let admit_search = async |tenant: &str| {
+            let result = admission.admit_search(environment, Some(tenant.to_owned()), 40_000).await;
+            (result, (environment.get_monotonic_time() - start_time).as_secs())
+        };
+        // No search ends, so each holds its permit for `MAX_PERMIT_DURATION`.
+        let outcomes = join_all(["busy"; 10].into_iter().chain(["other"]).map(admit_search)).await;
+        let outcomes = Vec::from_iter(
+            outcomes
+                .iter()
+                .map(|(result, seconds)| (result.as_ref().err().map(|error| error.kind), *seconds)),
+        );
+        assert_eq!(outcomes[..4], [0, 2, 4, 6].map(|seconds| (None, seconds)));
+        assert_eq!(
+            outcomes[8..],
+            [(Some(ErrorKind::Overloaded), 8), (Some(ErrorKind::Overloaded), 0), (None, 0)]
+        );
     }
 }
