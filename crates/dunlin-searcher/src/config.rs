@@ -71,7 +71,7 @@ pub struct SearcherConfig {
 }
 
 impl SearcherConfig {
-    /// For a node whose memory cache has a capacity of `cache_bytes`. Segment bytes keep at least a third of it.
+    /// For a node whose memory cache has a capacity of `cache_bytes`. Segment bytes keep about a quarter of it or more.
     pub fn for_memory(cache_bytes: u64, derived_allowance_bytes: u64) -> Self {
         Self {
             result_cache_bytes: derived_allowance_bytes / 3 + cache_bytes / 8,

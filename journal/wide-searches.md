@@ -1,0 +1,89 @@
+# Searches of many indexes
+
+A wide search is one of `logs-*` over thousands of written indexes: "where did this request go?" or "which service is failing?".
+
+## The problem
+
+With 0.4, a trace in 4,000 indexes cost 1,264 to 2,740 ms of CPU, and errors by service 571 to 1,431 ms (`scale-baseline.md`).
+With 40,000 indexes at 20 searches a second, 28 to 41% of another key's searches failed and a live indexer was removed.
+
+| Cause | Effect |
+|---|---|
+| Two searches in 3 s made every index build a segment at every advance, even of one line. | 36,000 builds a second, then as many commits, merges and loads |
+| Views were cached, checked and leased per index, in a cache of 16 MiB. | Full lists on every search, built on the owners' I/O threads |
+| A segment under 1 MiB of source stores no identifier filter. | A trace scanned about 20,000 segments |
+| Checks of all tenants shared batches, and a timeout parked the whole shard. | One tenant's slow check failed the others' searches |
+| `terms` on `_index` inserted each new bucket into a sorted vector. | Quadratic in the indexes |
+
+## What was built
+
+1. **Index sets** (`views/index_set.rs`). From 64 indexes on, the root keeps one cached view per shard for the whole set, and sends one
+   request per owner: the UUIDs and the version of each. The response lists only what changed. One lock on the owner gives one sequence
+   number per shard, so P4 holds. The roots of a set are the replicas of a unit without segments, so few nodes hold its views.
+   Set checks share no batch, lease or outage timer with other searches. A slow one probes the owner with an empty check.
+2. **A key condition** (`plan/key_condition.rs`). From the compiled plans the root derives alternatives of tests that every matching row
+   passes: hashed runs of letters and digits, the presence of a path, and bounds of its numbers. It needs the stored kinds, which come with
+   the views, so the root derives it from the cached ones and checks again if the new condition is not covered.
+3. **Buffered rows are tested, not built** (`shard/set_view.rs`). The owner computes the keys of each buffered row once, on the background
+   pool. It builds an index only if those pass, if the buffer deletes a row or would change a first value, or if it is over 256 KiB.
+   Those builds have the tenant's share of the pool and a budget of 4,000 a second per core.
+4. **Key filters of small segments** (`key_filters.rs`). The node that caches a segment of the last hour without a stored filter builds one
+   in the background, with 2 bytes per key, and the root keeps it beside its view. The leaves then get only the segments that may match.
+5. **Admission** (`client/wide_admission.rs`). From 512 indexes on, a tenant's searches queue on the receiving node by their index count.
+6. Indexes of a searched set merge segments under 1,024 rows at a factor of 4. Aggregations visit a set in the order of its names, and fill
+   the result cache only when they recur.
+
+## Measurements
+
+All runs had 4 cores of a machine whose 32 were saturated by other work (load 40 to 60), so CPU times are inflated and vary by a factor of
+up to 2. Each figure is one run. They are not the alternating triples that `docs/performance.md` requires.
+
+`dunlin-bench scale wide --sizes 4000 --searcher-cores 2`, release builds, 8.3 M rows, 20,000 lines/s. The oracle accepted every checked answer.
+
+| Build | Trace: all nodes, searcher (ms) | Errors by service: all nodes, searcher (ms) |
+|---|--:|--:|
+| 0.4, from `scale-baseline.md` | 1,264 to 2,740 | 571 to 1,431 |
+| 1 to 5, with token keys only | 22.6, 15.1 | 272, 222 |
+| And number bounds, prefetched filter probes and earlier merges | 15.0, 13.1 | 242, 189 |
+| And the order by name, vector tokenization and the rule for the result cache | 32.1, 19.3 | 237, 169 |
+
+The third step does not slow a trace; the machine's load had risen to 60. A trace visits about 700 segments, nearly all with a stored filter.
+Errors by service visits about 8,800, of which a fifth come from the result cache.
+
+Isolation: 13,000 indexes on one indexer core and one searcher core, dev builds, beside another key's 50 searches a second.
+
+| Build | Wide searches at 1 a second | The other key at 20 a second | Segments built per second at 1 a second |
+|---|---|---|--:|
+| Admission, and no builds ahead of wide searches | 19 of 20 fail | 82% fail | 8,459 |
+| 1 to 5 | All answered, p50 264 and 500 ms | None fails, p99 109 ms | 1,302 |
+
+## What failed, and wrong guesses
+
+- **Admission alone** did not isolate. One admitted search still made the owner build every index, and the next advance made them all stale
+  again before the view was complete.
+- **Holding the permit for the whole search** refused 87 of 100 identical searches of 600 cold indexes, which only waited for the store.
+  A permit now lapses after 2 s.
+- **Token keys alone** left `status >= 500` without a condition, and a third of such searches is enough to build every index every second.
+- **The quadratic merge** was 9% of the searcher's samples for errors by service, not the main cost. The profile is flat: an executed small
+  segment costs about 19 µs on the loaded machine, mostly in cache misses of its reader, its columns and the caches' tables.
+
+## Considered and not built
+
+| Option | Why not |
+|---|---|
+| Serve wide searches from an older sequence number, to build less often | P4: no search may show less than an earlier one, and those see each advance. |
+| Ship buffered rows to the leaves | Every root or leaf would parse every line, and queries would need a second executor. |
+| One segment of all small indexes per shard and second | Plans, deletes, fetches and cached results are per index. As a mere filter it costs a search 1,000 more segments. |
+| Set ids, with the set cached on owners | UUIDs and versions are 10 bytes per index, and a stateless owner needs no protocol for a lost set. |
+| Read leases for sets | The view depends on the search's condition. A check costs an owner under 0.2 µs per index. |
+| Views and filters on a leaf per shard | A search would cost the root O(shards). The leaves that cache small indexes are chosen by name, so each would need every shard's view. |
+
+## What remains
+
+- Errors by service misses its 50 ms by a factor of about 4. It needs fewer units of work than one per small segment: columns of many small
+  indexes in one in-memory run, with the index as a column.
+- The root, the receiving node and the owners still make a few passes over all indexes, at about 1 µs per index in all. A remote root is
+  sent every index's metadata.
+- A number in any field, a prefix, a wildcard or a negation has no tokens to test, so it builds every index that has the searched path.
+- Points in time take views index by index, as before.
+- The memory of sets is one budget, with no share per tenant. Losing a view or a filter costs only time.
