@@ -60,6 +60,11 @@ enum IndexKey {
 }
 
 impl IndexKey {
+    /// Whether the index only speeds up the scan of another.
+    fn is_optional(self) -> bool {
+        matches!(self, Self::Postings(_) | Self::Projection(..))
+    }
+
     /// The cost of the build, in scans of the whole segment.
     fn get_build_cost(self) -> u64 {
         match self {
@@ -120,17 +125,33 @@ struct PackedCodes {
 }
 
 impl PackedCodes {
-    fn new(codes: &[u32], code_count: u32) -> Self {
+    /// Each of `parts` has its first row, and an id for each of its rows. `convert_id` returns codes below `code_count`.
+    fn from_parts<'a>(
+        parts: impl Iterator<Item = (u32, &'a [u32])>,
+        (row_count, code_count): (usize, u32),
+        mut convert_id: impl FnMut(u32) -> u32,
+    ) -> Self {
+        fn write_codes<const WIDTH: usize>(
+            output: &mut [u8],
+            ids: &[u32],
+            mut convert_id: impl FnMut(u32) -> u32,
+        ) {
+            for (code, &id) in output.as_chunks_mut::<WIDTH>().0.iter_mut().zip(ids) {
+                code.copy_from_slice(&convert_id(id).to_le_bytes()[..WIDTH]);
+            }
+        }
         let width =
             [1 << 8, 1 << 16].iter().position(|&limit| code_count <= limit).map_or(4, |index| index + 1);
-        let padded_length = codes.len() + PADDING_LENGTH;
-        let mut bytes = Vec::with_capacity(padded_length * width);
-        match width {
-            1 => bytes.extend(codes.iter().map(|&code| code as u8)),
-            2 => bytes.extend(codes.iter().flat_map(|&code| (code as u16).to_le_bytes())),
-            _ => bytes.extend(codes.iter().flat_map(|&code| code.to_le_bytes())),
+        let padded_length = row_count + PADDING_LENGTH;
+        let mut bytes = vec![0; padded_length * width];
+        for (first_row, ids) in parts {
+            let output = &mut bytes[first_row as usize * width..];
+            match width {
+                1 => write_codes::<1>(output, ids, &mut convert_id),
+                2 => write_codes::<2>(output, ids, &mut convert_id),
+                _ => write_codes::<4>(output, ids, &mut convert_id),
+            }
         }
-        bytes.resize(padded_length * width, 0);
         Self { bytes, padded_length: padded_length as u32, width: width as u8 }
     }
 
@@ -162,7 +183,10 @@ impl IndexReader<'_> {
     /// With one threshold, a single search would build the indexes of all its segments. No search waits for those of a run.
     fn compute_build_threshold(&self, key: IndexKey) -> u64 {
         let row_count = u64::from(self.get_row_count());
-        let IndexSource::Segment(segment, _) = self.source else { return row_count * key.get_build_cost() };
+        let IndexSource::Segment(segment, _) = self.source else {
+            // The columns of an optional index have recurred already.
+            return row_count * if key.is_optional() { 1 } else { key.get_build_cost() };
+        };
         let id = segment.get_summary().id;
         let fraction = (id.number ^ u64::from(id.shard.0) << 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
         row_count + 1 + row_count * 2 * (key.get_build_cost() - 1) * fraction / 256
@@ -191,10 +215,7 @@ impl IndexReader<'_> {
                 Slot::Counting { scanned_row_count } => {
                     *scanned_row_count += self.rows.len() as u64;
                     let is_due = builds_eagerly || *scanned_row_count >= self.compute_build_threshold(key);
-                    if !is_due
-                        || !budget
-                            .request_build(matches!(key, IndexKey::Postings(_) | IndexKey::Projection(..)))
-                    {
+                    if !is_due || !budget.request_build(key.is_optional()) {
                         return Ok(None);
                     }
                 }

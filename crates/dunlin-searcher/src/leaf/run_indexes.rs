@@ -10,8 +10,8 @@ use dunlin_segment::{IndexBudget, MissingChunks, ReadResult, RunLayout, RunSegme
 use crate::column_indexes::{BuildMode, IndexedRun};
 use crate::reading::SegmentReads;
 
-/// The layout costs about as much as this many scans.
-const LAYOUT_BUILD_COST: u32 = 4;
+/// The layout is built after this many searches of the run.
+const MIN_LAYOUT_SCAN_COUNT: u32 = 2;
 
 /// One search's use of the indexes of a run.
 pub(super) struct RunSearch {
@@ -53,7 +53,7 @@ impl RunSearch {
             Some(None) => return Ok(RunOutcome::default()),
             None => {
                 let scan_count = run.scan_count.fetch_add(1, Ordering::Relaxed);
-                let is_build_due = scan_count >= LAYOUT_BUILD_COST || handle.get_access().builds_eagerly;
+                let is_build_due = scan_count >= MIN_LAYOUT_SCAN_COUNT || handle.get_access().builds_eagerly;
                 return Ok(RunOutcome { result: None, is_build_due });
             }
         };

@@ -91,12 +91,14 @@ impl Execution<'_> {
     fn group_by_run(&self, task_indexes: &[usize]) -> (Vec<RunTasks>, Vec<(usize, RunRole)>) {
         let (node, wall_time) = (self.node, self.node.environment.get_wall_time());
         let (mut candidates, mut others) = (Vec::new(), Vec::with_capacity(task_indexes.len()));
+        // Identifier filters find those faster. A count with such a condition is rather about a host or a pod.
+        let needs_only_hits = self.request.size > 0 && self.request.aggregations.is_empty();
         for &task_index in task_indexes {
             let task = &self.tasks[task_index];
             let (summary, plan) = (&task.entry.summary, &self.plans[task.index as usize]);
             let is_candidate = may_join_run(summary, &node.config, wall_time)
                 && plan.is_exhaustive()
-                && !plan.is_identifier_lookup()
+                && !(plan.is_identifier_lookup() && needs_only_hits)
                 && plan.get_time_range().overlaps(summary.time_range);
             if is_candidate { candidates.push(task_index) } else { others.push((task_index, RunRole::None)) }
         }

@@ -57,7 +57,7 @@ fn decode_number(bits: u64, value_type: ValueType) -> Number {
     }
 }
 
-/// Collects an id for each row of a segment, group by group.
+/// Collects an id for each source row, group by group.
 #[derive(Default)]
 struct RowIds {
     ids: Vec<u32>,
@@ -85,10 +85,7 @@ impl RowIds {
             return Ok(None);
         }
         rows.ids.resize(reader.get_row_count() as usize, NO_ID);
-        Ok(Some(match reader.source {
-            IndexSource::Segment(..) => rows.ids,
-            IndexSource::Run(layout, _) => layout.reorder_values(&rows.ids),
-        }))
+        Ok(Some(rows.ids))
     }
 
     /// Calls `find_id(value index)` once for each distinct code of `stored`, or without it for each value. Returns
@@ -135,25 +132,35 @@ fn is_within_size_limit(interner: &Interner, reader: &IndexReader) -> bool {
 
 impl CodedColumn {
     /// `order` lists the ids of `row_ids` by their code. The dictionary is left empty.
-    fn from_ids(slot: u16, mut row_ids: Vec<u32>, order: &[u32]) -> Self {
+    fn from_ids((source, slot): (IndexSource, u16), row_ids: Vec<u32>, order: &[u32]) -> Self {
         let (mut codes_by_id, entry_count) = (invert_permutation(order), order.len() as u32);
         codes_by_id.push(entry_count);
         let mut row_counts_below = vec![0; order.len() + 2];
-        for id in &mut row_ids {
-            *id = codes_by_id[(*id).min(entry_count) as usize];
-            row_counts_below[*id as usize + 1] += 1;
-        }
+        let convert_id = |id: u32| {
+            let code = codes_by_id[id.min(entry_count) as usize];
+            row_counts_below[code as usize + 1] += 1;
+            code
+        };
+        let counts = (row_ids.len(), entry_count + 1);
+        let codes = match source {
+            IndexSource::Segment(..) => {
+                PackedCodes::from_parts([(0, &row_ids[..])].into_iter(), counts, convert_id)
+            }
+            IndexSource::Run(layout, _) => {
+                PackedCodes::from_parts(layout.split_values(&row_ids), counts, convert_id)
+            }
+        };
         let frequent = (0..).zip(&row_counts_below[1..]).max_by_key(|(_, row_count)| **row_count);
         let dominant_code =
             frequent.filter(|(_, row_count)| **row_count as usize > row_ids.len() / 3).map(|(code, _)| code);
         (1..row_counts_below.len()).for_each(|code| row_counts_below[code] += row_counts_below[code - 1]);
-        let (codes, (strings, numbers)) = (PackedCodes::new(&row_ids, entry_count + 1), Default::default());
+        let (strings, numbers) = Default::default();
         Self { slot, strings, numbers, value_type: ValueType::String, codes, row_counts_below, dominant_code }
     }
 
-    fn from_strings(slot: u16, row_ids: Vec<u32>, strings: &StringList) -> Self {
+    fn from_strings(target: (IndexSource, u16), row_ids: Vec<u32>, strings: &StringList) -> Self {
         let order = strings.sort_ids();
-        let mut column = Self::from_ids(slot, row_ids, &order);
+        let mut column = Self::from_ids(target, row_ids, &order);
         column.strings.bytes.reserve_exact(strings.bytes.len());
         for id in order {
             column.strings.bytes.extend_from_slice(strings.get(id));
@@ -180,7 +187,7 @@ impl CodedColumn {
                 }) && is_within_size_limit(&interner, reader)
             }))
         })?;
-        Ok(row_ids.map(|row_ids| Self::from_strings(slot, row_ids, &interner.strings)))
+        Ok(row_ids.map(|row_ids| Self::from_strings((reader.source, slot), row_ids, &interner.strings)))
     }
 
     fn from_numbers(reader: &IndexReader, column: ColumnInfo, slot: u16) -> ReadResult<Option<Self>> {
@@ -199,7 +206,11 @@ impl CodedColumn {
             let mut entries = Vec::from_iter(ids);
             entries.sort_unstable_by_key(|entry| entry.0);
             let (numbers, order): (_, Vec<_>) = entries.into_iter().unzip();
-            Self { numbers, value_type: column.value_type, ..Self::from_ids(slot, row_ids, &order) }
+            Self {
+                numbers,
+                value_type: column.value_type,
+                ..Self::from_ids((reader.source, slot), row_ids, &order)
+            }
         }))
     }
 
@@ -224,7 +235,7 @@ impl CodedColumn {
                     && is_within_size_limit(&interner, reader)
             }))
         })?;
-        Ok(row_ids.map(|row_ids| Self::from_strings(slot, row_ids, &interner.strings)))
+        Ok(row_ids.map(|row_ids| Self::from_strings((reader.source, slot), row_ids, &interner.strings)))
     }
 
     /// The dictionary's entries, and one for the rows without a value.

@@ -200,14 +200,10 @@ impl RunLayout {
         span.row + (source_row - span.source_row)
     }
 
-    /// `values` has an element for each source row. The result has them by the run's row.
-    pub(super) fn reorder_values(&self, values: &[u32]) -> Vec<u32> {
-        let mut output = vec![0; values.len()];
-        for spans in self.spans.windows(2) {
-            let part = &values[spans[0].source_row as usize..spans[1].source_row as usize];
-            output[spans[0].row as usize..][..part.len()].copy_from_slice(part);
-        }
-        output
+    /// Splits `values`, which has an element for each source row, into parts of consecutive rows, each with its first row.
+    pub(super) fn split_values<'a>(&self, values: &'a [u32]) -> impl Iterator<Item = (u32, &'a [u32])> {
+        let spans = self.spans.windows(2);
+        spans.map(|spans| (spans[0].row, &values[spans[0].source_row as usize..spans[1].source_row as usize]))
     }
 
     pub(super) fn find_columns<'a>(&'a self, path: &str) -> impl Iterator<Item = ColumnInfo<'a>> {
