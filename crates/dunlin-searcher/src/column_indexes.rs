@@ -1,6 +1,6 @@
 //! Holds the in-memory indexes of segments and runs within a memory limit. See `journal/column-indexes.md`.
 //!
-//! Invariant: a full cache refuses builds. It evicts only idle segments, and those of a tenant that holds more than
+//! Invariant: a full cache refuses builds. It evicts only idle or old segments, and those of a tenant that holds more than
 //! the builder would. So a working set that does not fit is never rebuilt in a cycle.
 
 use std::cell::Cell;
@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use dunlin_core::{HashMap, MonotonicTime, SegmentId};
+use dunlin_core::{HashMap, MonotonicTime, SegmentId, SegmentSummary, Timestamp};
 use dunlin_segment::{IndexAccess, IndexBudget, SegmentIndexes};
 use parking_lot::RwLock;
 
 use crate::SearcherConfig;
+use crate::config::RECENT_SPAN;
 use crate::runs::Run;
 
 /// A smaller segment is scanned about as fast as its indexes are opened.
@@ -25,6 +26,9 @@ const SEGMENT_OVERHEAD_BYTES: usize = 1_024;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 /// A fuller cache builds no postings or projections, so that new segments and runs can still index their values.
 const MAX_OPTIONAL_PERCENT: u64 = 85;
+/// A fuller cache builds no index of rows older than the last hour. Above `MAX_OPTIONAL_PERCENT` it drops those indexes,
+/// which searches over days would otherwise keep forever.
+const MAX_OLD_PERCENT: u64 = 50;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The id of a segment or of a run's first member, and whether it is the latter.
@@ -34,6 +38,8 @@ type EntryKey = (SegmentId, bool);
 struct IndexedSegment {
     id: EntryKey,
     run: Option<Run>,
+    /// The newest timestamp of its rows.
+    end_time: Timestamp,
     /// The first one to search the segment. It is charged for all of its indexes.
     tenant: u64,
     /// `State::interval_number` at the last search.
@@ -79,6 +85,8 @@ struct State {
     byte_count: usize,
     interval_number: u64,
     interval_start_time: MonotonicTime,
+    /// Rows before this are old.
+    recent_start: Timestamp,
 }
 
 impl State {
@@ -148,14 +156,18 @@ impl ColumnIndexCache {
         self.state.read().byte_count as u64
     }
 
+    fn exceeds_percent(&self, state: &State, percent: u64) -> bool {
+        state.byte_count as u64 > self.capacity_bytes as u64 / 100 * percent
+    }
+
     /// `None` if the segment is too small, or the cache is full.
     pub(crate) fn open_segment(
         &self,
-        id: SegmentId,
-        row_count: u32,
+        summary: &SegmentSummary,
         tenant: u64,
         build_mode: BuildMode,
     ) -> Option<IndexHandle<'_>> {
+        let (id, row_count, end_time) = (summary.id, summary.row_count, summary.time_range.end);
         if self.capacity_bytes == 0 || row_count < MIN_INDEXED_ROWS && !self.builds_eagerly {
             return None;
         }
@@ -170,7 +182,7 @@ impl ColumnIndexCache {
         }
         let state = &mut *self.state.write();
         let (last_interval_number, indexes) = Default::default();
-        let segment = IndexedSegment { id, run: None, tenant, last_interval_number, indexes };
+        let segment = IndexedSegment { id, run: None, end_time, tenant, last_interval_number, indexes };
         if !state.segments.contains_key(&id)
             && state.reserve_bytes(&segment, SEGMENT_OVERHEAD_BYTES, self.capacity_bytes)
         {
@@ -207,8 +219,14 @@ impl ColumnIndexCache {
             return;
         }
         let (id, last_interval_number) = ((run.members[0].id, true), state.interval_number.into());
-        let segment =
-            IndexedSegment { id, run: Some(run), tenant, last_interval_number, indexes: Default::default() };
+        let segment = IndexedSegment {
+            id,
+            end_time: run.time_range.end,
+            run: Some(run),
+            tenant,
+            last_interval_number,
+            indexes: Default::default(),
+        };
         if state.reserve_bytes(&segment, byte_count, self.capacity_bytes) {
             let indexed = IndexedRun(Arc::new(segment));
             for (position, member) in indexed.get_run().members.iter().enumerate() {
@@ -232,15 +250,19 @@ impl ColumnIndexCache {
         }
     }
 
-    /// Once per `RENEWAL_INTERVAL`, removes the idle segments and returns those that were searched in it.
-    pub(crate) fn expire_segments(&self, now: MonotonicTime) -> Vec<SegmentId> {
+    /// Once per `RENEWAL_INTERVAL`, removes the idle segments, and the old ones if memory is short. Returns those that
+    /// were searched in the interval.
+    pub(crate) fn expire_segments(&self, now: MonotonicTime, wall_time: Timestamp) -> Vec<SegmentId> {
         let state = &mut *self.state.write();
+        state.recent_start = wall_time.saturating_sub(RECENT_SPAN);
         if now - state.interval_start_time < RENEWAL_INTERVAL {
             return Vec::new();
         }
         let (mut searched_ids, mut idle_ids) = (Vec::new(), Vec::new());
+        let drops_old = self.exceeds_percent(state, MAX_OPTIONAL_PERCENT);
         for segment in state.segments.values() {
             match (state.interval_number - segment.last_interval_number.load(Ordering::Relaxed)) as u32 {
+                _ if drops_old && segment.end_time < state.recent_start => idle_ids.push(segment.id),
                 0 => match &segment.run {
                     Some(run) => searched_ids.extend(run.members.iter().map(|member| member.id)),
                     None => searched_ids.push(segment.id.0),
@@ -273,8 +295,10 @@ impl IndexHandle<'_> {
 
 impl IndexBudget for IndexHandle<'_> {
     fn request_build(&self, is_optional: bool) -> bool {
-        if is_optional
-            && self.cache.count_bytes() > self.cache.capacity_bytes as u64 / 100 * MAX_OPTIONAL_PERCENT
+        let state = self.cache.state.read();
+        if is_optional && self.cache.exceeds_percent(&state, MAX_OPTIONAL_PERCENT)
+            || self.segment.end_time < state.recent_start
+                && self.cache.exceeds_percent(&state, MAX_OLD_PERCENT)
         {
             return false;
         }
@@ -303,6 +327,8 @@ impl IndexBudget for IndexHandle<'_> {
 
 #[cfg(test)]
 mod tests {
+    use dunlin_core::{ChunkRange, TimeRange};
+
     use super::*;
 
     const CAPACITY_BYTES: u64 = 1 << 20;
@@ -314,15 +340,26 @@ mod tests {
         })
     }
 
+    fn open_segment(cache: &ColumnIndexCache, tenant: u64, number: u64) -> Option<IndexHandle<'_>> {
+        let summary = SegmentSummary {
+            id: SegmentId { number, ..SegmentId::default() },
+            row_count: MIN_INDEXED_ROWS,
+            time_range: TimeRange { start: 0, end: number as Timestamp },
+            byte_count: 0,
+            min_sequence: Default::default(),
+            max_sequence: Default::default(),
+            footer: ChunkRange { offset: 0, length: 0 },
+            client_id_count: 0,
+            filter_chunk_length: 0,
+            filter_chunk_count: 0,
+        };
+        cache.open_segment(&summary, tenant, BuildMode::Immediate)
+    }
+
     /// Tries to fill a 64th of the cache for each of `numbers`, and returns the number of successes.
     fn reserve_segments(cache: &ColumnIndexCache, tenant: u64, numbers: std::ops::Range<u64>) -> usize {
         let reserve_segment = |&number: &u64| {
-            let handle = cache.open_segment(
-                SegmentId { number, ..SegmentId::default() },
-                MIN_INDEXED_ROWS,
-                tenant,
-                BuildMode::Immediate,
-            );
+            let handle = open_segment(cache, tenant, number);
             let is_reserved = handle.is_some_and(|handle| handle.reserve_bytes(15 << 10));
             assert!(cache.count_bytes() <= CAPACITY_BYTES);
             is_reserved
@@ -341,17 +378,28 @@ mod tests {
     }
 
     #[test]
+    fn old_segments_leave_room_for_recent_ones() {
+        let cache = create_cache();
+        assert_eq!(reserve_segments(&cache, 1, 0..64), 64);
+        assert!(!open_segment(&cache, 1, 63).unwrap().request_build(true));
+        cache.expire_segments(MonotonicTime::default() + RENEWAL_INTERVAL, RECENT_SPAN + 24);
+        assert_eq!(cache.count_bytes(), 40 * (16 << 10));
+        let may_build = |number| open_segment(&cache, 1, number).unwrap().request_build(true);
+        assert!(may_build(24) && !may_build(23));
+    }
+
+    #[test]
     fn idle_and_removed_segments_release_their_bytes() {
         let (cache, id) = (create_cache(), SegmentId::default());
         reserve_segments(&cache, 1, 0..10);
         for interval_count in 1..=31 {
-            cache.open_segment(id, MIN_INDEXED_ROWS, 1, BuildMode::Immediate);
+            open_segment(&cache, 1, 0);
             let searched_ids =
-                cache.expire_segments(MonotonicTime::default() + RENEWAL_INTERVAL * interval_count);
+                cache.expire_segments(MonotonicTime::default() + RENEWAL_INTERVAL * interval_count, 0);
             assert_eq!(searched_ids.len(), if interval_count == 1 { 10 } else { 1 });
         }
         assert_eq!(cache.count_bytes(), 16 << 10);
-        let handle = cache.open_segment(id, MIN_INDEXED_ROWS, 1, BuildMode::Immediate).unwrap();
+        let handle = open_segment(&cache, 1, 0).unwrap();
         cache.remove_segment(id);
         handle.release_bytes(100);
         assert!(!handle.reserve_bytes(1));

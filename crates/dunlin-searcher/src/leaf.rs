@@ -164,8 +164,7 @@ impl SegmentWork {
         let (summary, deletes) = (&entry.summary, decode_deletes(&entry)?);
         let build_mode =
             if job.run_role == RunRole::AwaitsIndexes { BuildMode::Deferred } else { BuildMode::Immediate };
-        let indexes =
-            reads.column_indexes.open_segment(summary.id, summary.row_count, self.tenant, build_mode);
+        let indexes = reads.column_indexes.open_segment(summary, self.tenant, build_mode);
         let context = SegmentContext {
             indexes: indexes.as_ref().map(|handle| handle.get_access()),
             summary: &entry.summary,

@@ -32,13 +32,12 @@ pub(crate) struct Run {
     pub is_building: AtomicBool,
 }
 
-pub(crate) fn may_join_run(summary: &SegmentSummary, config: &SearcherConfig, wall_time: Timestamp) -> bool {
+pub(crate) fn may_join_run(summary: &SegmentSummary, config: &SearcherConfig) -> bool {
     summary.byte_count >= config.min_run_segment_bytes
         && summary.time_range.end.saturating_sub(summary.time_range.start) <= MAX_MEMBER_SPAN
-        && summary.time_range.end >= wall_time.saturating_sub(RECENT_SPAN)
 }
 
-/// Returns the runs that the segments of `tasks`, which are in none, can form now.
+/// Returns the runs that the recent segments of `tasks`, which are in none, can form now.
 pub(crate) fn form_runs(
     mut tasks: Vec<&SegmentTask>,
     max_member_count: usize,
@@ -46,6 +45,7 @@ pub(crate) fn form_runs(
 ) -> Vec<Run> {
     let get_group = |task: &SegmentTask| (task.index, task.entry.summary.id.shard, task.placement.unit);
     let get_end = |task: &SegmentTask| task.entry.summary.time_range.end;
+    tasks.retain(|task| get_end(task) >= wall_time.saturating_sub(RECENT_SPAN));
     tasks.sort_by_key(|task| (get_group(task), get_end(task)));
     let mut runs = Vec::new();
     for mut remaining in tasks.chunk_by(|left, right| get_group(left) == get_group(right)) {

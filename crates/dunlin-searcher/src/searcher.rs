@@ -177,8 +177,10 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
             .take_replaced_segments()
             .into_iter()
             .for_each(|segment| node.reads.remove_segment(segment));
-        let indexed_segments =
-            node.reads.column_indexes.expire_segments(node.environment.get_monotonic_time());
+        let indexed_segments = node
+            .reads
+            .column_indexes
+            .expire_segments(node.environment.get_monotonic_time(), node.environment.get_wall_time());
         node.reads.working_set.renew_segments(&indexed_segments);
         node.metrics.index_bytes.set(node.reads.column_indexes.count_bytes() as i64);
         let excess_bytes = node.count_derived_bytes().saturating_sub(node.config.derived_allowance_bytes);

@@ -96,7 +96,7 @@ impl Execution<'_> {
         for &task_index in task_indexes {
             let task = &self.tasks[task_index];
             let (summary, plan) = (&task.entry.summary, &self.plans[task.index as usize]);
-            let is_candidate = may_join_run(summary, &node.config, wall_time)
+            let is_candidate = may_join_run(summary, &node.config)
                 && plan.is_exhaustive()
                 && !(plan.is_identifier_lookup() && needs_only_hits)
                 && plan.get_time_range().overlaps(summary.time_range);

@@ -170,7 +170,7 @@ impl RowFilter {
             *self = other;
             return;
         }
-        self.conditions.extend(other.conditions);
+        other.conditions.into_iter().for_each(|condition| self.add_condition(condition));
         self.excluded_rows = merge_rows(std::mem::take(&mut self.excluded_rows), other.excluded_rows);
         self.mask = intersect_bitmaps(self.mask.take().into_iter().chain(other.mask));
         match (&mut self.required_rows, other.required_rows) {
@@ -178,6 +178,27 @@ impl RowFilter {
             (rows @ None, others) => *rows = others,
             _ => {}
         }
+    }
+
+    /// Two conditions on one column become one, which needs no projection of that column.
+    fn add_condition(&mut self, condition: CodeCondition) {
+        let position = self.conditions.iter().position(|own| Arc::ptr_eq(&own.column, &condition.column));
+        let Some(own) = position.map(|position| self.conditions.swap_remove(position)) else {
+            return self.conditions.push(condition);
+        };
+        let list_overlaps = |run: &Range<u32>| {
+            let start = own.runs.partition_point(|other| other.end <= run.start);
+            let (run, others) = (run.clone(), own.runs[start..].iter());
+            others.map_while(move |other| {
+                (other.start < run.end).then(|| other.start.max(run.start)..other.end.min(run.end))
+            })
+        };
+        let intersection =
+            Self::from_codes(condition.column, condition.runs.iter().flat_map(list_overlaps).collect());
+        if intersection.is_empty() {
+            self.required_rows = Some(Vec::new());
+        }
+        self.conditions.extend(intersection.conditions);
     }
 
     /// Applies `conditions` and `mask`.
