@@ -96,14 +96,16 @@ impl Fixture {
         self.clusters[0].environment.get_wall_time()
     }
 
-    /// With `is_irregular`, the rows lack `message`, and `duration` has a second type.
+    /// With `is_irregular`, the rows lack `message`, `duration` has a second type, and some have a `_doc_count`.
     fn create_rows(&mut self, max_age_seconds: usize, is_irregular: bool) -> Vec<TestRow> {
+        let has_weights = self.draw_number(3) == 0;
         let create_row = |_| {
             self.sequence += 1;
             let level = ["error", "info", "info"][self.draw_number(3)];
             let (user, duration) = (format_user(self.draw_number(900)), self.draw_number(100));
             let [first, second] = [(); 2].map(|()| WORDS[self.draw_number(WORDS.len())]);
             let members = match is_irregular {
+                true if has_weights => format!(r#""duration":{duration}.5,"_doc_count":2"#),
                 true => format!(r#""duration":{duration}.5"#),
                 false => format!(r#""duration":{duration},"message":"{first} {second} {user}""#),
             };
@@ -205,8 +207,17 @@ impl Fixture {
             }
             7 => {
                 let field_type = [FieldType::Float, FieldType::Long][self.draw_number(2)];
-                let fields = [("duration".to_owned(), FieldMapping::new(field_type))].into();
+                let fields = [("duration", field_type), (TIMESTAMP_FIELD, FieldType::DateNanos)];
+                let fields =
+                    fields.map(|(name, field_type)| (name.to_owned(), FieldMapping::new(field_type))).into();
                 Arc::make_mut(&mut self.index).mapping = Arc::new(Mapping { fields, ..Mapping::default() });
+            }
+            // A late row is merged into a segment, whose time range stays the same.
+            8 | 9 => {
+                let position = self.draw_recent_position();
+                let timestamp = self.segments[position].rows[0].timestamp;
+                let row = TestRow { timestamp, ..self.create_rows(1, false).remove(0) };
+                self.replace_segments(position..position + 1, vec![row]);
             }
             _ => {}
         }
@@ -227,6 +238,7 @@ impl Fixture {
             4 => create_conjunction(vec![errors, create_bound(self.draw_number(100))], Vec::new()),
             5 => create_conjunction(vec![word], vec![user]),
             6 => create_conjunction(vec![errors], vec![word]),
+            7 => create_conjunction(vec![create_bound(70)], vec![create_bound(self.draw_number(100))]),
             _ => user,
         }
     }
@@ -243,7 +255,7 @@ impl Fixture {
             create_range(TIMESTAMP_FIELD, [start, end].map(|time| Some(Literal::from_timestamp(time))));
         let mut call = create_call(&[&self.index]);
         call.request.query =
-            create_conjunction(vec![range, self.draw_query(self.draw_number(8))], Vec::new());
+            create_conjunction(vec![range, self.draw_query(self.draw_number(9))], Vec::new());
         call.request.aggregations = create_aggregations([0, 1, 1, 2, 3][self.draw_number(5)]);
         call.request.size = [0, 5][self.draw_number(2)];
         if let (SearchTarget::Indexes(targets), 0) = (&mut call.target, self.draw_number(6)) {
@@ -293,6 +305,8 @@ async fn runs_and_cells_match_the_plain_scan_under_every_event() {
         min_distributed_segment_rows: 1,
         partition_rows: 8_000,
         min_offloaded_bytes: 1,
+        max_unit_rows_per_core: 5_000,
+        offload_delay: Duration::ZERO,
         ..create_distributed_config()
     };
     for (searcher_count, config) in [(1, SearcherConfig::default()), (3, slotted)] {
