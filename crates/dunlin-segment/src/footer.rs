@@ -16,6 +16,8 @@ use crate::section::{VarintReader, report_malformed, write_varint};
 
 const MAGIC: [u8; 4] = *b"DLSG";
 const FORMAT_VERSION: u16 = 5;
+/// After the body: its length, the version, `MAGIC` and the checksum.
+const TRAILER_BYTES: usize = 4 + 2 + MAGIC.len() + CHECKSUM_BYTES;
 /// Flags in a column's type code.
 const HAS_ONLY_DATES: u32 = 8;
 const HAS_ONLY_SHORT_NUMBERS: u32 = 16;
@@ -83,6 +85,8 @@ pub(crate) struct GroupEntry {
     pub statistics: GroupStatistics,
     /// The group's bytes within each filter chunk.
     pub filter_slice: Range<u32>,
+    /// In the footer's chunk. Set only by decoding.
+    pub minute_counts: Range<u32>,
     pub system_sections: [SectionLocation; SYSTEM_SECTION_COUNT],
     /// Indexes in `Footer::column_locations`, where they are ascending by column id.
     pub columns: Range<usize>,
@@ -201,7 +205,8 @@ impl Footer {
         Ok(sketches)
     }
 
-    pub fn encode(&self, output: &mut Vec<u8>) {
+    /// `minute_counts` has those of each group, or of none.
+    pub fn encode(&self, minute_counts: &[Vec<u8>], output: &mut Vec<u8>) {
         let start = output.len();
         write_varint(output, self.chunks.len() as u64);
         self.chunks.iter().for_each(|chunk| write_varint(output, chunk.length.into()));
@@ -258,6 +263,10 @@ impl Footer {
             write_varint(output, pairs.len() as u64);
             output.extend_from_slice(pairs.as_flattened());
         }
+        for counts in minute_counts {
+            write_varint(output, counts.len() as u64);
+            output.extend_from_slice(counts);
+        }
         output.extend(((output.len() - start) as u32).to_le_bytes());
         output.extend(FORMAT_VERSION.to_le_bytes());
         output.extend(MAGIC);
@@ -311,6 +320,12 @@ impl Footer {
             let mut sketches = footer.part_sketches.iter().filter_map(|(_, sketch)| sketch.get());
             footer.lacks_split_fragments =
                 footer.stores_part_sketches && !sketches.any(PartSketch::is_saturated);
+        }
+        let has_minute_counts = version >= 5 && !reader.0.is_empty();
+        for group in footer.groups.iter_mut().filter(|_| has_minute_counts) {
+            let length = read_count(reader)?;
+            let start = chunk.len() - TRAILER_BYTES - reader.0.len();
+            (group.minute_counts, reader.0) = (start as u32..(start + length) as u32, &reader.0[length..]);
         }
         let row_count = footer.groups.last().map_or(0, |group| group.first_row + group.statistics.row_count);
         let filter_bytes = u64::from(summary.filter_chunk_count) * u64::from(summary.filter_chunk_length);
@@ -427,6 +442,7 @@ impl Footer {
             first_row,
             statistics,
             filter_slice,
+            minute_counts: 0..0,
             system_sections,
             columns,
             converted_timestamps,

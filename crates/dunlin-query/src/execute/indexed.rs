@@ -364,7 +364,7 @@ impl SearchPlan {
     }
 
     /// `None` if the result without hits needs more than counts by row range.
-    fn find_counting(&self) -> Option<Counting<'_>> {
+    pub(super) fn find_counting(&self) -> Option<Counting<'_>> {
         if self.kind != RequestKind::Search || self.post_filter.is_some() || !self.term_lists.is_empty() {
             return None;
         }
@@ -427,7 +427,7 @@ impl SearchPlan {
     }
 }
 
-enum Counting<'a> {
+pub(super) enum Counting<'a> {
     Total,
     /// The total, and one date histogram without children.
     Histogram(&'a Rounding),

@@ -22,6 +22,7 @@ pub(crate) mod score;
 mod score_bound;
 mod state;
 mod statistics;
+mod stored_counts;
 mod table;
 mod term_counter;
 mod value_hashes;
@@ -221,6 +222,13 @@ impl SearchPlan {
         Ok((rows, range))
     }
 
+    /// Whether every row of the current group is in the time range and not deleted.
+    fn has_only_live_rows(&self, reader: &GroupReader) -> bool {
+        let rows = reader.group.get_first_row()..reader.group.get_first_row() + reader.group.get_row_count();
+        self.time_range.intersect(reader.context.time_range).covers(reader.group.get_time_range())
+            && reader.context.deletes.is_none_or(|deletes| deletes.range_cardinality(rows) == 0)
+    }
+
     /// In a ranked search, whether the current group can have a score that changes `hit_list`.
     fn may_beat_scores(&self, reader: &mut GroupReader, hit_list: &HitList) -> Result<bool> {
         match (&self.scoring, hit_list.find_min_score(&self.hits, reader.group.get_first_row())) {
@@ -298,6 +306,16 @@ impl SearchPlan {
             && term_collectors.is_empty()
             && self.post_filter.is_none()
             && indexed_rows.is_none();
+        // The columns of a recent segment are cached, and its histograms have short intervals.
+        let counted_rounding = match self.find_counting() {
+            Some(indexed::Counting::Histogram(rounding))
+                if !has_weights && !reader.context.read_strategy.is_fetched_elsewhere =>
+            {
+                Some(rounding)
+            }
+            _ => None,
+        };
+        let mut stored_counts = Vec::new();
         let get_index = |position| {
             if is_newest_first { group_range.end - 1 - position } else { group_range.start + position }
         };
@@ -326,6 +344,15 @@ impl SearchPlan {
                 .as_ref()
                 .map(|rows| rows.extract_group(reader.group.get_first_row(), reader.group.get_row_count()));
             if candidates.as_ref().is_some_and(|rows| !rows.has_ones()) && self.term_lists.is_empty() {
+                continue;
+            }
+            if let Some(rounding) =
+                counted_rounding.filter(|_| !needs_hits && self.has_only_live_rows(reader))
+                && let Some(counts) =
+                    stored_counts::read_bucket_counts(&self.root, rounding, (segment, reader.group))?
+            {
+                result.total += counts.iter().map(|bucket| bucket.1).sum::<u64>();
+                stored_counts.extend(counts);
                 continue;
             }
             let old_miss_count = reader.miss_count;
@@ -436,6 +463,15 @@ impl SearchPlan {
                 reserve_memory,
             };
             result.aggregations = finish_collectors(&mut collectors, states, context)?;
+            if !stored_counts.is_empty() {
+                if let Some(crate::partial::PartialAggregation::TimeCounts(counts)) =
+                    result.aggregations.pop()
+                {
+                    stored_counts.extend(counts);
+                }
+                crate::partial::normalize_counts(&mut stored_counts);
+                result.aggregations = vec![crate::partial::PartialAggregation::TimeCounts(stored_counts)];
+            }
             result.term_lists = finish_collectors(&mut term_collectors, term_states, context)?;
             result.aggregation_bytes =
                 get_list_heap_size(&result.aggregations) + get_list_heap_size(&result.term_lists);

@@ -21,3 +21,4 @@ mod oracle_values;
 mod patterns;
 mod properties;
 mod row_keys;
+mod stored_counts;

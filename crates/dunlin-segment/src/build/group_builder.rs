@@ -11,6 +11,7 @@ use crate::column::{ColumnBuilder, EncodeOptions, PartSketch, StringColumn, writ
 use crate::filter::{KeyLevel, build_filter, hash_part};
 use crate::footer::{COLUMN_SECTION_COUNT, GroupStatistics, SYSTEM_SECTION_COUNT};
 use crate::interner::{Interner, StringList};
+use crate::minute_counts::MinuteCountsBuilder;
 use crate::section::{Section, SectionWriter};
 use crate::shapes::ShapesBuilder;
 use crate::{NovelRows, ValueType};
@@ -47,6 +48,8 @@ pub(super) struct EncodedGroup {
     /// Ascending by (path, type).
     pub columns: Vec<EncodedColumn>,
     pub filter: Vec<u8>,
+    /// Empty if the group has none.
+    pub minute_counts: Vec<u8>,
 }
 
 /// The sketch of the string column at `sections` of `bytes`. Appends the filter keys of its parts to `hashes`.
@@ -135,6 +138,8 @@ impl GroupBuilder {
         let row_count = headers.len() as u32;
         let mut output = SectionWriter::with_capacity((source_bytes / 4).min(8 << 20) as usize + 4_096);
         let mut hashes = Vec::new();
+        let mut minute_counts =
+            has_filter.then(|| MinuteCountsBuilder::new(&headers, |header| header.timestamp)).flatten();
 
         let sorted_paths = paths.strings.sort_ids();
         if let Some(novel_rows) = novel_rows {
@@ -168,6 +173,9 @@ impl GroupBuilder {
                     identifier_hashes: has_filter.then_some(&mut hashes),
                 };
                 column_positions[index] = encoded_columns.len() as u32;
+                if let Some(counts) = &mut minute_counts {
+                    column.add_minute_counts(encoded_columns.len(), counts);
+                }
                 let sections = column.encode(options, &mut output);
                 let part_sketch = if has_filter && value_type == ValueType::String {
                     build_part_sketch(&output.data, &sections, row_count, &mut hashes)
@@ -226,6 +234,7 @@ impl GroupBuilder {
             system_sections: [timestamps, sequences, epochs, versions, shapes, ids, id_hashes],
             paths: paths.strings,
             columns: encoded_columns,
+            minute_counts: minute_counts.map(MinuteCountsBuilder::finish).unwrap_or_default(),
             filter: if has_filter { build_filter(&hashes) } else { Vec::new() },
         }
     }

@@ -81,6 +81,7 @@ pub(super) fn copy_group(group: &RowGroup<'_>) -> Result<EncodedGroup> {
         paths,
         columns,
         filter,
+        minute_counts: group.get_minute_count_bytes().to_vec(),
     })
 }
 

@@ -41,6 +41,8 @@ pub(super) struct SegmentWriter {
     has_only_short_numbers: Vec<bool>,
     stripe: Vec<EncodedGroup>,
     filters: Vec<Vec<u8>>,
+    /// By group, in a segment with a filter.
+    minute_counts: Vec<Vec<u8>>,
 }
 
 impl SegmentWriter {
@@ -69,6 +71,7 @@ impl SegmentWriter {
             has_only_short_numbers: Vec::with_capacity(32),
             stripe: Vec::new(),
             filters: Vec::new(),
+            minute_counts: Vec::new(),
         }
     }
 
@@ -109,6 +112,7 @@ impl SegmentWriter {
             first_row,
             statistics: group.statistics,
             filter_slice: 0..0,
+            minute_counts: 0..0,
             system_sections: Default::default(),
             columns: first_location..self.footer.column_locations.len(),
         });
@@ -118,6 +122,7 @@ impl SegmentWriter {
             let entries = (first_location..).zip(sketches).filter(|(_, sketch)| !sketch.0.is_empty());
             self.footer.part_sketches.extend(entries.map(|(index, sketch)| (index, sketch.into())));
             self.footer.stores_part_sketches = true;
+            self.minute_counts.push(std::mem::take(&mut group.minute_counts));
         }
         self.stripe.push(group);
         Ok(())
@@ -276,7 +281,7 @@ impl SegmentWriter {
             self.write_filter()?;
         }
         self.write_column_names();
-        self.footer.encode(&mut self.bytes);
+        self.footer.encode(&self.minute_counts, &mut self.bytes);
         self.summary.footer = self.end_chunk()?;
         self.summary.byte_count = self.taken_bytes + self.bytes.len() as u64;
         self.summary.min_sequence = self.summary.min_sequence.min(self.summary.max_sequence);

@@ -13,7 +13,8 @@ use super::value_index::write_value_index;
 use crate::filter::{append_token_hashes, hash_number, is_short_number, remove_repeated_hashes};
 use crate::footer::COLUMN_SECTION_COUNT;
 use crate::interner::{BATCH_LENGTH, Interner, StringList, invert_permutation, translate_ids};
-use crate::section::{SectionWriter, WrittenArray};
+use crate::minute_counts::{MAX_COUNTED_STRING_BYTES, MAX_COUNTED_VALUE_COUNT, MinuteCountsBuilder};
+use crate::section::{SectionWriter, WrittenArray, write_varint};
 use crate::{Number, NumberColumn, StringColumn, ValueIndex, ValueType};
 
 /// A smaller dictionary is searched by substring, which costs less than building its templates.
@@ -28,6 +29,9 @@ pub(crate) struct EncodeOptions<'a> {
     /// Receives the hashes for the identifier filter, if the segment has one.
     pub identifier_hashes: Option<&'a mut Vec<u64>>,
 }
+
+/// Integers that differ by less are counted in an array, as HTTP status codes and numeric levels are.
+const MAX_COUNTED_INTEGER_SPAN: u64 = 1_024;
 
 pub(crate) struct ColumnBuilder {
     pub value_type: ValueType,
@@ -92,8 +96,7 @@ impl ColumnBuilder {
     /// Appends the filter keys of a column of numbers to `hashes`. Returns whether it has only short numbers.
     pub fn append_number_hashes(&self, hashes: &mut Vec<u64>) -> bool {
         let decode_bits = |bits| Number::from_ordered_bits(self.value_type, bits);
-        let (min, max) =
-            self.values.iter().fold((u64::MAX, 0), |(min, max), &bits| (min.min(bits), max.max(bits)));
+        let (min, max) = self.find_value_bounds();
         if is_short_number(decode_bits(min)) && is_short_number(decode_bits(max)) {
             return true;
         }
@@ -101,6 +104,40 @@ impl ColumnBuilder {
         hashes.extend(self.values.iter().filter_map(|&bits| hash_number(decode_bits(bits))));
         remove_repeated_hashes(hashes, start);
         false
+    }
+
+    /// Adds the column, which is at `position` in its group, if it has few strings, integers or booleans.
+    pub fn add_minute_counts(&self, position: usize, counts: &mut MinuteCountsBuilder) {
+        let strings = &self.entries.strings;
+        match self.value_type {
+            ValueType::String
+                if self.text.is_none()
+                    && strings.len() as usize <= MAX_COUNTED_VALUE_COUNT
+                    && strings.iter().all(|string| string.len() <= MAX_COUNTED_STRING_BYTES) =>
+            {
+                let write_value = |code: usize, output: &mut Vec<u8>| {
+                    write_varint(output, strings.get(code as u32).len() as u64);
+                    output.extend_from_slice(strings.get(code as u32));
+                };
+                let get_code = |index: usize| self.values[index] as usize;
+                counts.add_column(position, (&self.rows, strings.len() as usize), get_code, write_value)
+            }
+            ValueType::Integer | ValueType::Boolean => {
+                let (min, max) = self.find_value_bounds();
+                if max - min < MAX_COUNTED_INTEGER_SPAN {
+                    let write_value = |code: usize, output: &mut Vec<u8>| {
+                        write_varint(output, (min + code as u64) ^ 1 << 63)
+                    };
+                    let get_code = |index: usize| (self.values[index] - min) as usize;
+                    counts.add_column(position, (&self.rows, (max - min) as usize + 1), get_code, write_value)
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn find_value_bounds(&self) -> (u64, u64) {
+        self.values.iter().fold((u64::MAX, 0), |(min, max), &bits| (min.min(bits), max.max(bits)))
     }
 
     /// The row of each value.

@@ -12,8 +12,8 @@ use crate::footer::{ColumnLocation, GroupEntry, GroupStatistics, SectionLocation
 use crate::section::{Section, SectionWriter, report_malformed};
 use crate::shapes::Shapes;
 use crate::{
-    ChunkSource, NumberColumn, Postings, ReadError, ReadResult, Selection, StringColumn, TokenMatcher,
-    ValueIndex, ValueType,
+    ChunkSource, ColumnInfo, CountedValue, MinuteCounts, NumberColumn, Postings, ReadError, ReadResult,
+    Selection, StringColumn, TokenMatcher, ValueIndex, ValueType,
 };
 
 const TRAILER_BYTES: usize = 48;
@@ -156,6 +156,29 @@ impl<'a> RowGroup<'a> {
             Ok(chunk.get(slice.clone()).ok_or_else(|| report_malformed("identifier filter"))?)
         });
         Ok(slices.collect::<ReadResult<Vec<_>>>()?.concat())
+    }
+
+    pub(crate) fn get_minute_count_bytes(&self) -> &'a [u8] {
+        let Range { start, end } = self.entry.minute_counts;
+        &self.reader.footer_chunk[start as usize..end as usize]
+    }
+
+    /// `None` if the group has none. Reads no chunk.
+    pub fn read_minute_counts(&self) -> Result<Option<MinuteCounts<'a>>> {
+        let bytes = self.get_minute_count_bytes();
+        (!bytes.is_empty()).then(|| MinuteCounts::read(bytes, self.get_time_range())).transpose()
+    }
+
+    /// Calls `visit` with each value of `column` and its count in each minute. Returns whether `counts`, which are this
+    /// group's, have that column.
+    pub fn visit_counted_values(
+        &self,
+        counts: &MinuteCounts<'a>,
+        column: ColumnInfo<'_>,
+        visit: impl FnMut(CountedValue<'a>, &[u32]),
+    ) -> Result<bool> {
+        self.find_position(column.id)
+            .map_or(Ok(false), |position| counts.visit_values((position, column.value_type), visit))
     }
 
     /// Reads no chunk if `time_range` covers or misses the group.

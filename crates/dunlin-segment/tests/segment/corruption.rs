@@ -42,7 +42,11 @@ fn read_columns(reader: &SegmentReader, group: &RowGroup<'_>) -> ReadResult<()> 
     let substrings = ["e".to_owned(), "1".to_owned()];
     let any_token =
         TokenMatcher::Pattern { prefix: "", substrings: &substrings, predicate: &|token| token.len() < 4 };
+    let minute_counts = group.read_minute_counts()?;
     for column in reader.list_columns() {
+        minute_counts
+            .iter()
+            .try_for_each(|counts| group.visit_counted_values(counts, column, |_, _| {}).map(drop))?;
         let postings = group.read_postings(column.id)?;
         let mut selections = Vec::from_iter(group.select_all(column.id)?);
         if let Some(numbers) = group.read_numbers(column.id)? {
