@@ -51,7 +51,7 @@ pub struct IndexerConfig {
     pub max_merge_bytes: u64,
     /// A shard builds an id directory once this many settled segments are in none.
     pub min_directory_segment_count: usize,
-    /// A segment of current or still arriving lines is settled only if its rows are older than this.
+    /// A segment of current or still arriving lines is settled only if it has a row older than this.
     pub directory_row_age: Duration,
     /// It is also settled only after this long without an arrival.
     pub directory_quiet_period: Duration,

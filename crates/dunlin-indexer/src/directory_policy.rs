@@ -41,7 +41,8 @@ pub(crate) fn list_settled_segments<'a>(
     let mergeable_sizes = config.max_merge_bytes / SMALL_SEGMENT_DIVISOR..config.max_merge_bytes / 2;
     segments.filter(move |segment| {
         let summary = &segment.entry.summary;
-        let is_old = has_elapsed(summary.time_range.end, config.directory_row_age, now);
+        // A merge multiplies the rows of its largest input, so one with old rows is rarely an input.
+        let is_old = has_elapsed(summary.time_range.start, config.directory_row_age, now);
         match growing_groups.contains(&get_group(segment)) {
             true => is_old && is_quiet(segment) && !mergeable_sizes.contains(&summary.byte_count),
             // Even a rarely written index soon gets another current line, which is merged with this segment.

@@ -83,13 +83,14 @@ impl SearcherNode {
         self.isolation.run_heavy_search(&shared_ticket, Box::pin(build_filters)).await
     }
 
-    /// Starts to build the filters of the selected segments of `snapshot`, unless builds are in progress.
+    /// Starts to build the filters of the segments of `snapshot` from `min_start_time` on, unless builds are in progress.
     pub(crate) fn start_filter_builds(
         &self,
         ticket: &Ticket,
         indexes: &[Arc<IndexMetadata>],
         snapshot: &Snapshot,
         request: &SearchRequest,
+        min_start_time: dunlin_core::Timestamp,
     ) {
         let permit = self.filter_builds.clone().try_acquire_owned().ok();
         let Some(permit) = permit.filter(|_| !snapshot.parts.is_empty() && self.views.accepts_key_filters())
@@ -98,6 +99,7 @@ impl SearcherNode {
         };
         let mut placement = self.create_placement(None, indexes, TimeRange::ALL);
         placement.add_snapshot(snapshot, request, |_| false);
+        placement.tasks.retain(|task| task.entry.summary.time_range.start >= min_start_time);
         let (local_tasks, groups) = self.group_tasks(&placement, None);
         let mut tasks_by_node = std::collections::BTreeMap::new();
         let remote_tasks = groups.into_iter().map(|group| (group.candidates[0].clone(), group.task_indexes));

@@ -15,6 +15,7 @@ use dunlin_views::{Resolved, SetCheck, SetSelection};
 
 use super::{MAX_STALE_RESTART_COUNT, RootSearch};
 use crate::SearchResponse;
+use crate::config::RECENT_SPAN;
 use crate::leaf::create_step_options;
 
 /// The stored kinds of a set, and what follows from them.
@@ -23,18 +24,23 @@ struct SetBinding {
     /// An error counts only if the kinds turn out to be current.
     bound: Result<BoundRequest>,
     condition: KeyCondition,
+    /// Whether id directories can rule out segments of some index.
+    has_directory_condition: bool,
 }
 
 impl RootSearch<'_> {
     fn bind_set(&self, stored_kinds: Vec<Arc<FieldKinds>>) -> Result<SetBinding> {
         let bound = self.bind_request(&stored_kinds);
+        let mut has_directory_condition = false;
         let derive_condition = |BoundRequest { request, kinds }: &BoundRequest| {
             if request.needs_statistics() || request.needs_term_listing() {
                 return Ok(KeyCondition::accept_all());
             }
             let limits = &self.ticket.limits;
             let conditions = request.group_indexes(self.indexes, kinds).map(|(request, schema, _)| {
-                Ok(SearchPlan::compile_within(&request, schema, Some(limits))?.derive_key_condition())
+                let plan = SearchPlan::compile_within(&request, schema, Some(limits))?;
+                has_directory_condition |= plan.derive_directory_condition().is_some();
+                Ok(plan.derive_key_condition())
             });
             let conditions = limits
                 .run_step(create_step_options(self.ticket, false), || conditions.collect::<Result<Vec<_>>>());
@@ -45,7 +51,7 @@ impl RootSearch<'_> {
             // The search reports the error if it recurs.
             condition => condition.unwrap_or_else(|_| KeyCondition::accept_all()),
         };
-        Ok(SetBinding { stored_kinds, bound, condition })
+        Ok(SetBinding { stored_kinds, bound, condition, has_directory_condition })
     }
 
     /// Fails with `SegmentUnavailable` rather than leave out a segment that a new view would replace.
@@ -81,7 +87,11 @@ impl RootSearch<'_> {
                     set.select_segments(&binding.condition, time_range);
                 let may_restart = restart_count < MAX_STALE_RESTART_COUNT
                     || snapshot.parts.iter().all(|part| part.stale_age.is_none());
-                node.start_filter_builds(ticket, indexes, &unfiltered, search.request);
+                // Filters of older segments would load all that the id directories spare a look-up of old lines.
+                let old_row_end = node.environment.get_wall_time().saturating_sub(RECENT_SPAN);
+                let uses_directories = binding.has_directory_condition && time_range.start < old_row_end;
+                let min_start_time = if uses_directories { old_row_end } else { TimeRange::ALL.start };
+                node.start_filter_builds(ticket, indexes, &unfiltered, search.request, min_start_time);
                 let (response, call_count) =
                     search.search_snapshot(&snapshot, &binding.stored_kinds, may_restart).await?;
                 return Ok(Resolved::Current((
