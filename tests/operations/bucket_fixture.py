@@ -10,6 +10,7 @@ import re
 import signal
 import sys
 import tempfile
+import time
 import zipfile
 from pathlib import Path
 from typing import Any
@@ -27,6 +28,8 @@ DELETED_NUMBERS = [0, 2, 700, 4]
 UPDATED_NUMBER = 6
 # Enough for a commit to write a checkpoint, and for the manifest to get a page.
 SMALL_INDEX_COUNT = 1_600
+# Enough for each shard to build an id directory, and for a look-up to read those.
+ARCHIVE_INDEX_COUNT = 40
 RECORD_MAGICS = [
     b"DLAK",
     b"DLBC",
@@ -121,6 +124,34 @@ def check_typed_index(client: Client) -> None:
     assert client.fetch_json("GET /typed/_source/b")["tag"] == "7"
 
 
+def create_archived_document(number: int) -> dict[str, Any]:
+    return {**create_document(number + 1), "order": 9_000_000_000 + number}
+
+
+def write_archived_indexes(client: Client, indexer: Node) -> None:
+    """Their lines are old, so their segments enter id directories after a quiet minute."""
+    client.fetch_json("PUT /_template/archive", {"index_patterns": ["archive-*"], "settings": KEEP_FOREVER})
+    lines = (
+        format_bulk({"index": {"_index": f"archive-{n}"}}, create_archived_document(n))
+        for n in range(ARCHIVE_INDEX_COUNT)
+    )
+    assert not client.fetch_json("POST /_bulk", "".join(lines))["errors"]
+    time.sleep(60)
+    wait_until(
+        lambda: indexer.read_metric("dunlin_indexer_written_directories_total") >= 2,
+        "both shards have an id directory",
+    )
+
+
+def check_archived_indexes(client: Client, searcher: Node) -> None:
+    """For the fixtures from version 7 on. `searcher` has not searched them yet."""
+    for number, field in [(3, "trace"), (17, "order")]:
+        document = create_archived_document(number)
+        hits = client.fetch_json(f"GET /archive-*/_search?q={field}:{document[field]}")["hits"]["hits"]
+        assert [hit["_source"] for hit in hits] == [document]
+    assert searcher.read_metric("dunlin_search_excluded_segments_total") == 2 * (ARCHIVE_INDEX_COUNT - 1)
+
+
 def download_objects(blob_service: Node) -> dict[str, bytes]:
     client = Client(blob_service.address)
     listing = client.send_request("GET /dunlin?list-type=2").body.decode()
@@ -150,6 +181,7 @@ def write_fixture(cluster: Cluster, path: Path) -> None:
     nodes = _, indexer, searcher = cluster.start_nodes("coordinator", "indexer", "searcher")
     client, key = cluster.create_client(searcher), cluster.create_key(searcher, "logs-*")
     client.fetch_json("PUT /_index_template/logs", TEMPLATE)
+    write_archived_indexes(client, indexer)
     for index in ["other", "deleted"]:
         client.fetch_json(f"PUT /{index}", {"settings": KEEP_FOREVER})
         client.fetch_json(f"POST /{index}/_doc", {"message": index})
@@ -166,9 +198,8 @@ def write_fixture(cluster: Cluster, path: Path) -> None:
     wait_until(lambda: indexer.read_metric("dunlin_indexer_merges_total"), "segments are merged")
     for number in DELETED_NUMBERS[:-1]:
         client.fetch_json(f"DELETE /logs-app/_doc/{number}")
-    committed_text = (
-        f" {COMMITTED_COUNT - len(DELETED_NUMBERS[:-1]) + 2 + SMALL_INDEX_COUNT} committed documents"
-    )
+    other_count = 2 + SMALL_INDEX_COUNT + ARCHIVE_INDEX_COUNT
+    committed_text = f" {COMMITTED_COUNT - len(DELETED_NUMBERS[:-1]) + other_count} committed documents"
     wait_until(lambda: committed_text in cluster.verify_store().stdout, "everything is committed")
     client.fetch_json("POST /_usage/flush")
 

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from bucket_fixture import (
     FIXTURE_DIRECTORY,
+    check_archived_indexes,
     check_contents,
     check_typed_index,
     download_objects,
@@ -34,7 +35,8 @@ RELEASED_FIXTURE_HASHES = {
     "segment-v4.bin": "6f3b67975106ba6131995a0fe1cc12a6f47750345d5aa9e93870f95b115546b4",
     "bucket-v5.zip": "62039b7cb9e9aea3b6bafea66e5d2e1429a214630d93c9218b2a37381537cfb5",
     "bucket-v6.zip": "495039297ba80d338e27dabb66582e1e22203c4d9f0adf41e44800cc8fb383ab",
-    "bucket-v7.zip": "b3d7a5d0b6cf5c7bd802b8bb403c55abbeef25e73be93b0095cda09eee3c6863",
+    "bucket-v7.zip": "e81ff0ebf002e20f624e51ed74e9b483d5bfca678dc18b2de6ba319d85a15d3d",
+    "segment-v5.bin": "56c970c99fe4c36abfea20358400bc5b340f99478c2e662e34cbbef57b6f12f8",
 }
 
 
@@ -60,6 +62,7 @@ def test_opens_and_extends_the_stored_bucket(path: Path, tmp_path: Path) -> None
             check_contents(administrator, cluster.create_client(nodes[1], key))
             if int(path.stem.removeprefix("bucket-v")) >= 7:
                 check_typed_index(administrator)
+                check_archived_indexes(administrator, nodes[1])
             if "usage/ledger" in objects:
                 request_line = "GET /_cat/usage/indices/other?h=total.lines"
                 administrator.wait_for_success(request_line)
