@@ -364,7 +364,7 @@ impl SearchPlan {
     }
 
     /// `None` if the result without hits needs more than counts by row range.
-    pub(super) fn find_counting(&self) -> Option<Counting<'_>> {
+    fn find_counting(&self) -> Option<Counting<'_>> {
         if self.kind != RequestKind::Search || self.post_filter.is_some() || !self.term_lists.is_empty() {
             return None;
         }
@@ -377,6 +377,11 @@ impl SearchPlan {
             }
             _ => None,
         }
+    }
+
+    /// `None` unless the result without hits is the total and one date histogram.
+    pub(crate) fn find_histogram_rounding(&self) -> Option<&Rounding> {
+        if let Counting::Histogram(rounding) = self.find_counting()? { Some(rounding) } else { None }
     }
 
     /// Whether every matching row of every segment is part of the result.
@@ -427,7 +432,7 @@ impl SearchPlan {
     }
 }
 
-pub(super) enum Counting<'a> {
+enum Counting<'a> {
     Total,
     /// The total, and one date histogram without children.
     Histogram(&'a Rounding),

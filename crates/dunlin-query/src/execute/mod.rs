@@ -250,15 +250,25 @@ impl SearchPlan {
         result: &mut PartialResult,
     ) -> ReadResult<()> {
         let (segment, segment_id) = (reader.segment, reader.context.summary.id);
+        // The columns of a recent segment are cached, and its histograms have short intervals.
+        let is_old = !reader.context.read_strategy.is_fetched_elsewhere;
+        let counted_rounding = self
+            .find_histogram_rounding()
+            .filter(|_| is_old && segment.find_columns(DOC_COUNT_FIELD).next().is_none());
         let uses_probes = !self.probes.is_empty() && reader.context.summary.filter_chunk_count > 0;
         let mut candidate_groups = None;
         if uses_probes || !self.id_lists.is_empty() {
+            // A word of a counted column, such as a level, is not worth its filter chunk.
+            let group = segment.get_group(group_range.start.midpoint(group_range.end - 1), chunks);
+            let sample = counted_rounding
+                .map(|rounding| stored_counts::read_bucket_counts(&self.root, rounding, (segment, group)));
+            let loads_word_chunks = is_old && sample.transpose()?.flatten().is_none();
             let mut pruner = GroupPruner {
                 segment,
                 chunks,
                 id_rows: reader.id_rows,
                 probes: &self.probes,
-                loads_word_chunks: !reader.context.read_strategy.is_fetched_elsewhere,
+                loads_word_chunks,
                 missing: MissingChunks::default(),
             };
             let groups = pruner.find_groups(&self.root, LeafScope::AnyPath)?;
@@ -306,15 +316,6 @@ impl SearchPlan {
             && term_collectors.is_empty()
             && self.post_filter.is_none()
             && indexed_rows.is_none();
-        // The columns of a recent segment are cached, and its histograms have short intervals.
-        let counted_rounding = match self.find_counting() {
-            Some(indexed::Counting::Histogram(rounding))
-                if !has_weights && !reader.context.read_strategy.is_fetched_elsewhere =>
-            {
-                Some(rounding)
-            }
-            _ => None,
-        };
         let mut stored_counts = Vec::new();
         let get_index = |position| {
             if is_newest_first { group_range.end - 1 - position } else { group_range.start + position }

@@ -290,8 +290,10 @@ impl SearchPlan {
 
     /// The chunks besides the footer that are known to be needed before the footer is read.
     pub fn list_first_chunks(&self, summary: &SegmentSummary) -> Vec<ChunkRange> {
-        let mut chunks: Vec<ChunkRange> =
-            self.probes.iter().flat_map(|probe| probe.list_chunks(summary)).collect();
+        // Only the footer tells whether its counts answer a histogram of a word.
+        let is_only_histogram = self.hits.limit == 0 && self.find_histogram_rounding().is_some();
+        let probes = self.probes.iter().filter(|probe| probe.has_identifier() || !is_only_histogram);
+        let mut chunks: Vec<ChunkRange> = probes.flat_map(|probe| probe.list_chunks(summary)).collect();
         let client_ids = self.id_lists.iter().flatten().filter(|_| summary.client_id_count > 0);
         chunks.extend(client_ids.flat_map(|id| FilterProbe::from_client_id(id).list_chunks(summary)));
         chunks.sort_unstable();

@@ -115,15 +115,16 @@ fn stored_counts_agree_with_the_scan() {
 #[test]
 fn histogram_of_one_condition_reads_no_column() {
     let mapping = Mapping::default();
-    let [term, ..] = list_predicates("bad");
+    let [term, ..] = list_predicates("error");
     for (values, predicate) in
-        [(json!(["ok", "BAD"]), term), (json!([200, 503]), create_range(create_number(500)))]
+        [(json!(["ok", "ERROR"]), term), (json!([200, 503]), create_range(create_number(500)))]
     {
         let documents = create_documents(&mut Rng::with_seed(1), values.as_array().unwrap());
         let built = [Segment::build(0, &mapping, documents.iter().collect(), LIMITS)];
         let request = create_request(Query::from_predicate("id", predicate), 60_000, 0);
         let plan = SearchPlan::compile(&request, &mapping).unwrap();
         for segment in built.iter().chain(&merge_by_shard(&built, &mapping, LIMITS)) {
+            assert_eq!(plan.list_first_chunks(&segment.built.summary), []);
             let (result, round_count) =
                 segment.search_cold(&plan, &segment.create_context(HitMode::Skip)).unwrap();
             let expected_count =
