@@ -30,7 +30,7 @@ pub use numbers::{Number, NumberColumn};
 pub(crate) use part_sketch::{PartSketch, list_parts};
 pub use postings::Postings;
 pub use selection::Selection;
-pub use strings::StringColumn;
+pub use strings::{DictionaryId, StringColumn};
 pub use templates::TemplateCodes;
 pub use token_matcher::TokenMatcher;
 pub use value_index::ValueIndex;

@@ -40,8 +40,8 @@ pub use build::{
 };
 pub use chunk::{ChunkSource, MemoizedChunks, MissingChunks, ReadError, ReadResult, verify_chunk};
 pub use column::{
-    ClassFrequency, Number, NumberColumn, OrderedDates, Postings, Selection, StringColumn, TemplateCodes,
-    TokenFragment, TokenMatcher, ValueIndex, ValueType,
+    ClassFrequency, DictionaryId, Number, NumberColumn, OrderedDates, Postings, Selection, StringColumn,
+    TemplateCodes, TokenFragment, TokenMatcher, ValueIndex, ValueType,
 };
 pub use directory::{DirectoryKey, DirectoryWriter, SegmentKeys, decode_directory_buckets};
 pub use document::field_paths::visit_field_paths;

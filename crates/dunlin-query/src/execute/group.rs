@@ -7,12 +7,14 @@ use std::rc::Rc;
 
 use dunlin_core::{HashMap, Result};
 use dunlin_segment::{
-    ColumnId, ColumnInfo, MissingChunks, NumberColumn, NumberTexts, PackedArray, Postings, ReadError,
-    ReadResult, RowGroup, SegmentReader, StringColumn, TemplateCodes, ValueIndex, ValueType,
+    ChunkSource, ColumnId, ColumnInfo, DictionaryId, MissingChunks, NumberColumn, NumberTexts, PackedArray,
+    Postings, ReadError, ReadResult, RowGroup, SegmentReader, StringColumn, TemplateCodes, ValueIndex,
+    ValueType,
 };
 
 use super::SegmentContext;
 use super::rows::Rows;
+use super::shared_dictionaries::SharedDictionaries;
 use crate::Value;
 use crate::conversion::Conversion;
 use crate::plan::field::{Source, ValueField};
@@ -28,6 +30,8 @@ const MIN_ROWS_PER_READ: u32 = 8_192;
 pub(crate) struct GroupReader<'a> {
     pub context: &'a SegmentContext<'a>,
     pub segment: &'a SegmentReader,
+    pub chunks: &'a dyn ChunkSource,
+    pub dictionaries: &'a SharedDictionaries,
     pub group: RowGroup<'a>,
     /// For each of `SearchPlan::id_lists`, its rows of the segment.
     pub id_rows: &'a [Vec<u32>],
@@ -44,6 +48,15 @@ pub(crate) struct GroupReader<'a> {
     pub irregular_columns: Option<(u32, Vec<ColumnId>)>,
     /// By the address of a selector with a pattern: the paths at which it may match.
     pub pattern_paths: HashMap<usize, Rc<[&'a str]>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum FieldUsage {
+    Values,
+    /// The caller does most of its work once per code and dictionary.
+    Codes {
+        needs_postings: bool,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -196,13 +209,13 @@ impl<'a> GroupReader<'a> {
     where
         'a: 'b,
     {
-        self.read_field_with_postings(field, false, columns)
+        self.read_field_for(field, FieldUsage::Values, columns)
     }
 
-    pub fn read_field_with_postings<'b>(
+    pub fn read_field_for<'b>(
         &mut self,
         field: &'b ValueField,
-        needs_postings: bool,
+        usage: FieldUsage,
         columns: &mut Vec<ValueColumn<'b>>,
     ) -> Result<()>
     where
@@ -221,7 +234,14 @@ impl<'a> GroupReader<'a> {
                 }
                 Source::Columns(path) => {
                     for column in self.find_columns(path, conversion) {
+                        if usage != FieldUsage::Values
+                            && let Some(strings) = self.read_shared_strings(column)?
+                        {
+                            columns.push(create_column(StoredColumn::Strings(strings)));
+                            continue;
+                        }
                         let values = self.read_value_column(column, conversion)?;
+                        let needs_postings = usage == FieldUsage::Codes { needs_postings: true };
                         let postings = if needs_postings { self.read_postings(column.id)? } else { None };
                         columns.extend(values.map(|values| ValueColumn { postings, ..values }));
                     }
@@ -328,8 +348,8 @@ impl<'a> ValueColumn<'a> {
     }
 
     /// Equal for two columns whose codes have the same meaning.
-    pub fn get_dictionary_bytes(&self) -> Option<&'a [u8]> {
-        if let StoredColumn::Strings(column) = &self.stored { column.get_dictionary_bytes() } else { None }
+    pub fn get_dictionary_id(&self) -> Option<DictionaryId<'a>> {
+        if let StoredColumn::Strings(column) = &self.stored { column.get_dictionary_id() } else { None }
     }
 
     /// The codes by value index, or `None` if a value's code is its index.

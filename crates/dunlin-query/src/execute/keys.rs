@@ -6,11 +6,11 @@
 use std::ops::Range;
 
 use dunlin_core::{Result, convert_from_milliseconds, convert_to_milliseconds, is_step_interrupted};
-use dunlin_segment::Bitmap;
+use dunlin_segment::{Bitmap, DictionaryId};
 use hashbrown::HashTable;
 
 use super::dates::list_bucket_runs;
-use super::group::{GroupReader, StoredColumn, ValueColumn, gather_floats};
+use super::group::{FieldUsage, GroupReader, StoredColumn, ValueColumn, gather_floats};
 use super::key_selection::{KeySelection, find_candidate_rows};
 use super::partition::Partition;
 use super::rows::Rows;
@@ -127,7 +127,7 @@ impl KeyTable {
 #[derive(Default)]
 struct CodeMap<'a> {
     /// What the codes refer to, if another row group may have the same.
-    dictionary: Option<&'a [u8]>,
+    dictionary: Option<DictionaryId<'a>>,
     ids: Vec<u32>,
 }
 
@@ -201,9 +201,11 @@ impl<'a> KeyReader<'a> {
 
     /// `counts_whole_group` says that a call may only need the counts of all rows of the group.
     pub fn load_group(&mut self, reader: &mut GroupReader<'a>, counts_whole_group: bool) -> Result<()> {
-        let needs_postings =
-            counts_whole_group && matches!(self.source.transform, KeyTransform::Terms { .. });
-        reader.read_field_with_postings(&self.source.field, needs_postings, &mut self.columns)?;
+        let usage = match self.source.transform {
+            KeyTransform::Terms { .. } => FieldUsage::Codes { needs_postings: counts_whole_group },
+            _ => FieldUsage::Values,
+        };
+        reader.read_field_for(&self.source.field, usage, &mut self.columns)?;
         self.has_code_maps = false;
         self.selection.iter_mut().for_each(|selection| selection.start_group());
         Ok(())
@@ -216,7 +218,7 @@ impl<'a> KeyReader<'a> {
         self.code_maps.resize_with(self.columns.len(), CodeMap::default);
         for (column, map) in self.columns.iter().zip(&mut self.code_maps) {
             // The two parts of a `.keyword` field convert strings alike.
-            let dictionary = column.get_dictionary_bytes();
+            let dictionary = column.get_dictionary_id();
             if dictionary.is_none()
                 || dictionary != map.dictionary
                 || map.ids.len() != column.code_count as usize
@@ -248,7 +250,7 @@ impl<'a> KeyReader<'a> {
             ([column], KeyTransform::Terms { .. })
                 if !column.may_be_multi_valued() && (column.has_shared_codes() || !needs_rows) =>
             {
-                if table.keys.is_empty() && column.get_dictionary_bytes().is_some() {
+                if table.keys.is_empty() && column.get_dictionary_id().is_some() {
                     table.reserve_keys(rows.count_rows().min(column.code_count) as usize);
                 }
                 let (ids, label_count) = (&mut self.code_maps[0].ids, column.code_count as usize + 1);

@@ -1,9 +1,9 @@
 //! Collects metrics: gathers the values of some rows into a buffer, then runs one kernel over it.
 
 use dunlin_core::{HashSet, Result, convert_to_milliseconds};
-use dunlin_segment::Bitmap;
+use dunlin_segment::{Bitmap, DictionaryId};
 
-use super::group::{GroupReader, StoredColumn, ValueColumn, gather_floats, visit_value_indexes};
+use super::group::{FieldUsage, GroupReader, StoredColumn, ValueColumn, gather_floats, visit_value_indexes};
 use super::rows::Rows;
 use super::value_hashes::{
     CodeHashes, MISSING_HASH, gather_row_integers, has_unshared_integers, hash_integers,
@@ -62,8 +62,8 @@ pub(crate) struct MetricReader<'a> {
     numbers: Vec<f64>,
     indexes: Vec<u32>,
     hashes: Vec<u64>,
-    /// Parallel to `columns`, for distinct counts.
-    code_hashes: Vec<CodeHashes>,
+    /// Parallel to `columns`, for distinct counts. The hashes last while their dictionary and conversion do.
+    code_hashes: Vec<(Option<(DictionaryId<'a>, &'a Conversion)>, CodeHashes)>,
     codes: Vec<u32>,
     /// By code. All false between calls.
     seen_codes: Vec<bool>,
@@ -94,8 +94,19 @@ impl<'a> MetricReader<'a> {
 
     pub fn load_group(&mut self, reader: &mut GroupReader<'a>) -> Result<()> {
         self.row_count = reader.group.get_row_count();
-        self.code_hashes.iter_mut().for_each(CodeHashes::clear_hashes);
-        reader.read_field(self.field, &mut self.columns)
+        if *self.kind != MetricKind::Distinct {
+            return reader.read_field(self.field, &mut self.columns);
+        }
+        reader.read_field_for(self.field, FieldUsage::Codes { needs_postings: false }, &mut self.columns)?;
+        self.code_hashes.resize_with(self.columns.len(), Default::default);
+        for (column, (dictionary, hashes)) in self.columns.iter().zip(&mut self.code_hashes) {
+            let new_dictionary = column.get_dictionary_id().map(|id| (id, column.conversion));
+            if new_dictionary.is_none() || new_dictionary != *dictionary {
+                hashes.clear_hashes();
+            }
+            *dictionary = new_dictionary;
+        }
+        Ok(())
     }
 
     pub fn collect_values(&mut self, state: &mut MetricState, rows: Rows) {
@@ -256,8 +267,7 @@ impl<'a> MetricReader<'a> {
 
     fn collect_hashes(&mut self, rows: Rows, collector: &mut DistinctCollector) {
         let Self { codes, hashes, .. } = self;
-        self.code_hashes.resize_with(self.columns.len(), CodeHashes::default);
-        for (column, code_hashes) in self.columns.iter().zip(&mut self.code_hashes) {
+        for (column, (_, code_hashes)) in self.columns.iter().zip(&mut self.code_hashes) {
             if has_unshared_integers(column) {
                 gather_row_integers(column, rows, [&mut self.indexes, codes], hashes);
                 hash_integers(hashes);

@@ -20,6 +20,7 @@ mod row_classes;
 mod rows;
 pub(crate) mod score;
 mod score_bound;
+mod shared_dictionaries;
 mod state;
 mod statistics;
 mod stored_counts;
@@ -42,6 +43,7 @@ use indexed::IndexOutcome;
 use prune::{GroupPruner, LeafScope, find_id_rows};
 use roaring::RoaringBitmap;
 use rows::Rows;
+use shared_dictionaries::SharedDictionaries;
 use state::CollectContext;
 use statistics::StatisticsCollector;
 
@@ -176,9 +178,12 @@ impl SearchPlan {
         let chunks = &MemoizedChunks::new(chunks);
         let id_rows = find_id_rows(&self.id_lists, context, segment, chunks)?;
         let group = segment.get_group(group_range.start, chunks);
+        let dictionaries = SharedDictionaries::default();
         let mut reader = GroupReader {
             context,
             segment,
+            chunks,
+            dictionaries: &dictionaries,
             group,
             id_rows: &id_rows,
             missing: MissingChunks::default(),
@@ -190,7 +195,7 @@ impl SearchPlan {
             pattern_paths: Default::default(),
         };
         match self.kind {
-            RequestKind::Search => self.search_groups(&mut reader, chunks, group_range, &mut result)?,
+            RequestKind::Search => self.search_groups(&mut reader, group_range, &mut result)?,
             RequestKind::Statistics => {
                 let mut collector = StatisticsCollector::new(&self.root, segment)?;
                 for index in group_range.clone() {
@@ -245,11 +250,10 @@ impl SearchPlan {
     fn search_groups<'a>(
         &'a self,
         reader: &mut GroupReader<'a>,
-        chunks: &'a dyn ChunkSource,
         group_range: Range<usize>,
         result: &mut PartialResult,
     ) -> ReadResult<()> {
-        let (segment, segment_id) = (reader.segment, reader.context.summary.id);
+        let (segment, chunks, segment_id) = (reader.segment, reader.chunks, reader.context.summary.id);
         // The columns of a recent segment are cached, and its histograms have short intervals.
         let is_old = !reader.context.read_strategy.is_fetched_elsewhere;
         let counted_rounding = self

@@ -92,12 +92,12 @@ impl<'a> TermCounter<'a> {
             self.add_missing_rows(source, (self.codes.len() - entries.len()) as u32, &[]);
             return self.add_text_counts(source, (strings, column.conversion), &entries);
         }
-        let dictionary = column.get_dictionary_bytes();
+        let dictionary = column.get_dictionary_id();
         let has_same_codes = self.column.as_ref().is_some_and(|previous| {
             dictionary.is_some()
                 && previous.code_count == column.code_count
                 && previous.conversion == column.conversion
-                && previous.get_dictionary_bytes() == dictionary
+                && previous.get_dictionary_id() == dictionary
         });
         if !has_same_codes {
             self.flush_counts(source);

@@ -98,7 +98,13 @@ impl QuantileSketch {
     fn list_bins(&self) -> Vec<(i64, u64)> {
         let mut bins = Vec::with_capacity(self.other_bins.len() + self.window.len());
         bins.extend_from_slice(&self.other_bins);
-        bins.extend((self.first_key..).zip(self.window.iter().copied()).filter(|bin| bin.1 > 0));
+        let mut length = bins.len();
+        bins.resize(length + self.window.len(), (0, 0));
+        for bin in (self.first_key..).zip(self.window.iter().copied()) {
+            bins[length] = bin;
+            length += usize::from(bin.1 > 0);
+        }
+        bins.truncate(length);
         if self.other_bins.last().is_some_and(|bin| bin.0 > self.first_key) {
             bins.sort_by_key(|bin| bin.0);
         }
@@ -210,36 +216,39 @@ impl QuantileSketch {
         self.add_bins(other.list_bins(), extra_shift);
     }
 
-    /// Representative values in ascending order, each with the number of values up to and including it.
-    fn list_cumulative_counts(&self) -> Vec<(f64, u64)> {
+    /// The keys in ascending order, each with the number of values up to and including it, and their shift.
+    fn list_cumulative_counts(&self) -> (Vec<(i64, u64)>, u32) {
         if !self.has_bins() {
             // Integers sort faster than floats.
             let mut keys: Vec<i64> = self.values.iter().map(|&value| compute_key(value, 0)).collect();
             keys.sort_unstable();
-            let convert_key = |key: i64| f64::from_bits(key.max(!key) as u64).copysign(key as f64);
-            return keys.into_iter().map(convert_key).zip(1..).collect();
+            return (keys.into_iter().zip(1..).collect(), 0);
         }
-        let shift = self.get_shift();
+        let mut bins = self.list_bins();
+        bins.iter_mut().fold(0, |total, bin| {
+            bin.1 += total;
+            bin.1
+        });
+        (bins, self.get_shift())
+    }
+
+    /// The value that represents the bin of `key`.
+    fn convert_key(&self, key: i64, shift: u32) -> f64 {
         let half_width = (self.used_bits & ((1 << shift) - 1)) / 2;
-        let mut total = 0;
-        let convert_bin = |&(key, count): &(i64, u64)| {
-            let magnitude = f64::from_bits((key.max(!key) as u64) << shift | half_width);
-            total += count;
-            let value = if key == 0 { 0.0 } else { magnitude.copysign(key as f64) };
-            (value.max(self.min).min(self.max), total)
-        };
-        self.list_bins().iter().map(convert_bin).collect()
+        let magnitude = f64::from_bits((key.max(!key) as u64) << shift | half_width);
+        let value = if key == 0 { 0.0 } else { magnitude.copysign(key as f64) };
+        value.max(self.min).min(self.max)
     }
 
     /// Interpolates linearly between the two values around the rank `percent / 100 * (count - 1)`.
     pub fn compute_percentiles(&self, percents: &[f64]) -> Vec<Option<f64>> {
-        let counts = self.list_cumulative_counts();
+        let (counts, shift) = self.list_cumulative_counts();
         let get_value = |rank: u64| match rank {
             0 => self.min,
             _ if rank + 1 >= self.count => self.max,
-            _ => {
-                counts.get(counts.partition_point(|entry| entry.1 <= rank)).map_or(self.max, |entry| entry.0)
-            }
+            _ => counts
+                .get(counts.partition_point(|entry| entry.1 <= rank))
+                .map_or(self.max, |entry| self.convert_key(entry.0, shift)),
         };
         let compute_percentile = |percent: &f64| {
             let rank = percent / 100.0 * self.count.checked_sub(1)? as f64;

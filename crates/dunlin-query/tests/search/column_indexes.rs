@@ -196,3 +196,39 @@ fn word_in_any_field_reads_no_column_once_letter_pairs_are_built() {
         assert_eq!(segments[0].search_cold(&plan, &context).unwrap().1, 0, "rounds for {word}");
     }
 }
+
+#[test]
+fn aggregations_on_shared_dictionaries_agree_with_the_plain_scan() {
+    let (random, mapping) = (&mut Rng::with_seed(4), Mapping::default());
+    let documents: Vec<_> = (1..=30_000).map(|sequence| generate_document(random, sequence)).collect();
+    let limits = GroupLimits { max_rows: 4_001, ..GroupLimits::default() };
+    let segments: Vec<_> = (0..)
+        .zip(documents.chunks(17_000))
+        .map(|(number, part)| Segment::build(number, &mapping, part.iter().collect(), limits))
+        .collect();
+    let create_aggregations = |[field, distinct_field]: [&str; 2], has_child: bool| {
+        let distinct = AggregationKind::Cardinality(create_source(distinct_field));
+        let children =
+            Vec::from_iter(has_child.then(|| create_aggregation("distinct", distinct, Vec::new())));
+        let terms = TermsAggregation { size: 1_000, ..TermsAggregation::new(create_source(field)) };
+        vec![create_aggregation("terms", AggregationKind::Terms(terms), children)]
+    };
+    for number in 0..40 {
+        let fields =
+            [(); 2].map(|()| random.choice(["pod", "pod.keyword", "host", "level", "account"]).unwrap());
+        let aggregations = create_aggregations(fields, fields[0] != "account" && random.bool());
+        let request = SearchRequest { aggregations, ..generate_request(random, &documents) };
+        let [expected, actual] = [Access::Plain, Access::Indexed { builds_eagerly: number >= 20 }]
+            .map(|mut access| run_search(&request, &mapping, &segments, &mut access).unwrap());
+        assert_eq!(json!(actual), json!(expected), "request {number}: {}", json!(request));
+    }
+
+    let aggregations = create_aggregations(["pod.keyword", "pod"], true);
+    let request = SearchRequest { aggregations, size: 0, ..SearchRequest::default() };
+    run_search(&request, &mapping, &segments, &mut Access::Indexed { builds_eagerly: true }).unwrap();
+    let (indexes, budget) = &segments[0].indexes;
+    let indexes = Some(dunlin_segment::IndexAccess { indexes, budget, builds_eagerly: false });
+    let context = SegmentContext { indexes, ..segments[0].create_context(HitMode::Skip) };
+    let plan = SearchPlan::compile(&request, &mapping).unwrap();
+    assert_eq!(segments[0].search_cold(&plan, &context).unwrap().1, 0, "the stored column was read");
+}

@@ -46,8 +46,27 @@ pub struct StringColumn<'a> {
     ordinals: Option<PackedArray<'a>>,
     pub(super) entries: Entries<'a>,
     entry_count: u32,
-    dictionary_bytes: &'a [u8],
+    dictionary_id: DictionaryId<'a>,
     pub(super) has_ordered_dates: bool,
+}
+
+/// Identifies the entries of a column. Equal ids in two groups mean equal entries.
+#[derive(Clone, Copy)]
+pub enum DictionaryId<'a> {
+    /// The stored bytes.
+    Stored(&'a [u8]),
+    /// The address of a dictionary that several groups share.
+    Shared(&'a [u8]),
+}
+
+impl PartialEq for DictionaryId<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        match (*self, *other) {
+            (Self::Stored(own), Self::Stored(others)) => own == others,
+            (Self::Shared(own), Self::Shared(others)) => std::ptr::eq(own, others),
+            _ => false,
+        }
+    }
 }
 
 impl<'a> StringColumn<'a> {
@@ -63,7 +82,7 @@ impl<'a> StringColumn<'a> {
         let value_count = value_index.get_value_count();
         let encoding = reader.trailer.read_u64()?;
         let ordinals = if encoding == TEXT_PER_VALUE { None } else { Some(reader.read_values(value_count)?) };
-        let dictionary_bytes = reader.get_unread_data();
+        let dictionary_id = DictionaryId::Stored(reader.get_unread_data());
         let entries = match encoding {
             PLAIN | ORDERED_DATES => Entries::Plain(reader.read_string_table()?),
             HEX => Entries::Hex(HexEntries::read(&mut reader)?),
@@ -88,9 +107,21 @@ impl<'a> StringColumn<'a> {
             ordinals,
             entries,
             entry_count,
-            dictionary_bytes,
+            dictionary_id,
             has_ordered_dates: encoding == ORDERED_DATES,
         })
+    }
+
+    /// A column with one of `ordinals` for each row.
+    pub(crate) fn from_sorted_table(table: StringTable<'a>, ordinals: PackedArray<'a>) -> Self {
+        Self {
+            value_index: ValueIndex::create_dense(ordinals.len()),
+            ordinals: Some(ordinals),
+            entries: Entries::Plain(table),
+            entry_count: table.len(),
+            dictionary_id: DictionaryId::Shared(table.offsets.0.as_bytes()),
+            has_ordered_dates: false,
+        }
     }
 
     #[inline]
@@ -132,9 +163,9 @@ impl<'a> StringColumn<'a> {
         self.ordinals.is_none()
     }
 
-    /// Equal slices in two groups mean equal entries, so a mapping from ordinals to buckets can be reused.
-    pub fn get_dictionary_bytes(&self) -> Option<&'a [u8]> {
-        matches!(self.entries, Entries::Plain(_)).then_some(self.dictionary_bytes)
+    /// A mapping from ordinals to buckets can be reused while this stays equal.
+    pub fn get_dictionary_id(&self) -> Option<DictionaryId<'a>> {
+        matches!(self.entries, Entries::Plain(_)).then_some(self.dictionary_id)
     }
 
     /// The ordinals by value index, or `None` if entry `i` is value `i`.
@@ -168,7 +199,7 @@ impl<'a> StringColumn<'a> {
             if depth == 0 {
                 values.for_each(|value| ordinals.prefetch(value));
                 // A small dictionary shares its cache lines with the section's trailer.
-                return self.dictionary_bytes.len() > 128;
+                return !matches!(self.dictionary_id, DictionaryId::Stored(bytes) if bytes.len() <= 128);
             }
             depth -= 1;
         }

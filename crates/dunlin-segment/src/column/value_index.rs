@@ -65,6 +65,10 @@ pub struct ValueIndex<'a> {
 }
 
 impl<'a> ValueIndex<'a> {
+    pub(super) fn create_dense(row_count: u32) -> Self {
+        Self { layout: Layout::Dense, row_count, value_count: row_count }
+    }
+
     #[inline]
     pub(crate) fn read(reader: &mut SectionReader<'a>, row_count: u32) -> Result<Self> {
         let (layout, value_count) = match reader.trailer.read_u64()? {

@@ -8,8 +8,10 @@ use dunlin_core::{HashMap, check_step};
 use super::{HeapSize, IndexReader, IndexSource, PackedCodes, RowFilter};
 use crate::analyzer::{convert_to_str, has_digit};
 use crate::interner::{Interner, StringList, invert_permutation};
-use crate::packed::find_partition_point;
-use crate::{ColumnId, ColumnInfo, Number, PackedArray, ReadResult, RowGroup, ValueIndex, ValueType};
+use crate::packed::{Offsets, StringTable, find_partition_point};
+use crate::{
+    ColumnId, ColumnInfo, Number, PackedArray, ReadResult, RowGroup, StringColumn, ValueIndex, ValueType,
+};
 
 /// No UTF-8 text has these bytes.
 const TOKEN_SEPARATOR: u8 = 0xff;
@@ -23,6 +25,8 @@ pub struct CodedColumn {
     pub(super) slot: u16,
     /// Ascending values or token sequences. Empty for numbers.
     strings: StringList,
+    /// The boundaries of `strings`, as a [`StringTable`] has them.
+    string_offsets: Vec<u8>,
     /// Ascending results of `encode_number`.
     numbers: Vec<u64>,
     value_type: ValueType,
@@ -154,17 +158,21 @@ impl CodedColumn {
         let dominant_code =
             frequent.filter(|(_, row_count)| **row_count as usize > row_ids.len() / 3).map(|(code, _)| code);
         (1..row_counts_below.len()).for_each(|code| row_counts_below[code] += row_counts_below[code - 1]);
-        let (strings, numbers) = Default::default();
-        Self { slot, strings, numbers, value_type: ValueType::String, codes, row_counts_below, dominant_code }
+        let (strings, string_offsets, numbers) = Default::default();
+        let value_type = ValueType::String;
+        Self { slot, strings, string_offsets, numbers, value_type, codes, row_counts_below, dominant_code }
     }
 
     fn from_strings(target: (IndexSource, u16), row_ids: Vec<u32>, strings: &StringList) -> Self {
         let order = strings.sort_ids();
         let mut column = Self::from_ids(target, row_ids, &order);
         column.strings.bytes.reserve_exact(strings.bytes.len());
+        column.string_offsets.reserve_exact(4 * order.len() + 4);
+        column.string_offsets.extend([0; 4]);
         for id in order {
             column.strings.bytes.extend_from_slice(strings.get(id));
             column.strings.end_string();
+            column.string_offsets.extend((column.strings.bytes.len() as u32).to_le_bytes());
         }
         column
     }
@@ -247,6 +255,20 @@ impl CodedColumn {
         self.row_counts_below[codes.end as usize] - self.row_counts_below[codes.start as usize]
     }
 
+    /// For the values of a string column: `rows` as a column with the whole dictionary. `None` if any row lacks a value.
+    pub fn view_strings(&self, rows: Range<u32>) -> Option<StringColumn<'_>> {
+        let entry_count = self.strings.len();
+        let offsets = Offsets(PackedArray::new(
+            self.string_offsets.get(..4 * entry_count as usize + 4)?,
+            entry_count + 1,
+            4,
+        ));
+        let table =
+            StringTable { offsets, padded_bytes: &self.strings.bytes, byte_count: self.strings.bytes.len() };
+        (entry_count > 0 && self.count_rows(&(entry_count..entry_count + 1)) == 0)
+            .then(|| StringColumn::from_sorted_table(table, self.codes.get_array().slice(rows)))
+    }
+
     /// For the values of a string column: those equal to `text`.
     pub fn select_string(self: Arc<Self>, text: &str) -> RowFilter {
         let (strings, text) = (&self.strings, text.as_bytes());
@@ -310,6 +332,7 @@ impl HeapSize for CodedColumn {
     fn get_heap_size(&self) -> usize {
         self.strings.bytes.capacity()
             + 8 * (self.strings.len() as usize + self.numbers.capacity())
+            + self.string_offsets.capacity()
             + self.codes.get_heap_size()
             + size_of_val(&self.row_counts_below[..])
     }
