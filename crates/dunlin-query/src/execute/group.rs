@@ -376,6 +376,22 @@ impl<'a> ValueColumn<'a> {
     /// For a single-valued column: if it is cheaper than [`Self::gather_codes`], adds the number of `rows` with
     /// each code to `counts`, which has a last element for rows without a value, and returns true.
     pub fn count_codes(&self, rows: Rows, counts: &mut [u32]) -> bool {
+        if let (Rows::Masked { bitmap, start, end }, Some(codes)) = (rows, self.get_dense_codes())
+            && rows.count_rows() > (end - start) - (end - start) / 8
+            && self.count_codes(Rows::Range { start, end }, counts)
+        {
+            // Subtracting the few excluded rows keeps the faster kernels in use.
+            let (mut excluded, mut excluded_rows) = (bitmap.clone(), Vec::new());
+            excluded.invert();
+            excluded.append_ones(start..end, &mut excluded_rows);
+            for row in excluded_rows {
+                counts
+                    .get_mut(codes.get(row) as usize)
+                    .into_iter()
+                    .for_each(|count| *count = count.saturating_sub(1));
+            }
+            return true;
+        }
         let (Rows::Range { start, end }, Some(index), Some(codes), Some((missing_count, counts))) =
             (rows, self.get_value_index(), self.get_codes(), counts.split_last_mut())
         else {

@@ -83,7 +83,9 @@ impl<'a> TermCounter<'a> {
         }
         if let StoredColumn::Strings(strings) = &column.stored
             && self.metric_count == 0
-            && strings.get_ordinals().is_none()
+            && !strings.is_sorted()
+            // An array of counts pays only if entries repeat among the rows.
+            && (strings.get_ordinals().is_none() || 2 * rows.count_rows() < column.code_count)
         {
             self.codes.clear();
             column.gather_codes(rows, &mut self.row_buffer, &mut self.codes);

@@ -82,6 +82,12 @@ impl IntegerCounts {
     }
 
     fn count_keys(&mut self, keys: &[u64]) {
+        if self.dense_counts.is_empty()
+            && keys.len() > SAMPLED_KEY_COUNT
+            && self.sparse_counts.len() > SAMPLED_KEY_COUNT / 2
+        {
+            self.try_extend_array(keys, keys.len());
+        }
         let mut keys = keys.iter().map(|&bits| bits as i64);
         loop {
             // This loop keeps the array in registers, and its cache misses overlap.
@@ -112,18 +118,28 @@ impl IntegerCounts {
     /// Extends the array to all keys if they are dense enough, and otherwise grows the full map.
     #[cold]
     fn grow_storage(&mut self) {
+        let key_count = self.sparse_counts.len();
+        // The bound on the array's length amortizes its copy.
+        if key_count < MIN_DENSE_KEY_COUNT.max(self.dense_counts.len() / MAX_SLOTS_PER_KEY as usize)
+            || !self.try_extend_array(&[], key_count)
+        {
+            self.sparse_counts.reserve(key_count);
+        }
+    }
+
+    /// Extends the array to all counted keys and `new_keys`, unless `key_count` further keys would leave it too sparse.
+    fn try_extend_array(&mut self, new_keys: &[u64], key_count: usize) -> bool {
         let last_key = self.first_key.wrapping_add(self.dense_counts.len() as i64).wrapping_sub(1);
         let dense_bounds = [self.first_key, last_key].into_iter().filter(|_| !self.dense_counts.is_empty());
-        let keys = self.sparse_counts.keys().copied().chain(dense_bounds);
-        let (min, max) = keys.fold((i64::MAX, i64::MIN), |(min, max), key| (min.min(key), max.max(key)));
-        let (key_count, old_length) = (self.sparse_counts.len(), self.dense_counts.len());
-        let max_length = (old_length as u64 + key_count as u64 * MAX_SLOTS_PER_KEY).min(MAX_SLOT_COUNT);
-        // The bound on `old_length` amortizes the copy of the array.
-        if key_count < MIN_DENSE_KEY_COUNT.max(old_length / MAX_SLOTS_PER_KEY as usize)
-            || max.abs_diff(min) >= max_length
-        {
-            return self.sparse_counts.reserve(key_count);
-        }
+        let keys = new_keys.iter().map(|&bits| bits as i64).chain(dense_bounds);
+        let max_length =
+            (self.dense_counts.len() as u64 + key_count as u64 * MAX_SLOTS_PER_KEY).min(MAX_SLOT_COUNT);
+        let extend_bounds = |(min, max): (i64, i64), key: i64| {
+            Some((min.min(key), max.max(key))).filter(|(min, max)| max.abs_diff(*min) < max_length)
+        };
+        let bounds =
+            keys.chain(self.sparse_counts.keys().copied()).try_fold((i64::MAX, i64::MIN), extend_bounds);
+        let Some((min, max)) = bounds else { return false };
         let dense_counts = vec![0; max.abs_diff(min) as usize + 1];
         let (pending_keys, sampled_key_count) =
             (std::mem::take(&mut self.pending_keys), self.sampled_key_count);
@@ -134,6 +150,7 @@ impl IntegerCounts {
                 self.sparse_counts.insert(key, count);
             }
         }
+        true
     }
 
     pub fn merge(&mut self, other: &Self) {

@@ -2,18 +2,19 @@
 //!
 //! Dictionaries are sorted, so each row group gives a sorted run without hashing, and runs merge in linear
 //! time. A run has all its terms in one buffer, so a term costs no allocation. The entries of text columns are in
-//! no order and have long common prefixes, so they go into a hash table instead.
+//! no order and have long common prefixes, so they are hashed instead.
 //!
-//! Invariant: the terms of a run are ascending and distinct. A term may occur in several runs and in the table.
+//! Invariant: the terms of a run are ascending and distinct. A term may occur in several runs and among the unsorted ones.
 
-mod table;
+mod unsorted;
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::sync::Arc;
 
 use dunlin_core::{Result, format_error, is_job_cancelled};
 use serde::{Deserialize, Serialize};
-use table::TermTable;
+use unsorted::UnsortedTerms;
 
 use super::{PartialAggregation, PartialBucket, PartialStats, TermOrder, select_terms};
 use crate::{BucketKey, Value};
@@ -50,6 +51,14 @@ struct Entry<'a> {
 impl<'a> Entry<'a> {
     fn get_term(&self) -> &'a [u8] {
         &self.padded_term[..self.length]
+    }
+
+    fn create_bucket(self) -> PartialBucket {
+        PartialBucket {
+            key: BucketKey::Value(Value::String(String::from_utf8_lossy(self.get_term()).into_owned())),
+            doc_count: self.count,
+            children: self.stats.iter().cloned().map(PartialAggregation::Stats).collect(),
+        }
     }
 
     #[inline(always)]
@@ -121,11 +130,6 @@ impl TermRun {
 
     fn list_entries(&self, first_index: usize) -> impl Iterator<Item = Entry<'_>> {
         (first_index..).map_while(|index| self.get_entry(index))
-    }
-
-    fn compare_entries(&self, left_index: usize, right_index: usize) -> Ordering {
-        let entries = self.get_entry(left_index).zip(self.get_entry(right_index));
-        entries.map_or(Ordering::Equal, |(left, right)| left.compare_terms(&right))
     }
 
     /// `entry` has the same term as the one at `index`, for which [`Self::get_entry`] succeeds.
@@ -217,33 +221,24 @@ impl TermRun {
             + self.entries.capacity() * size_of::<(usize, u64)>()
             + self.stats.capacity() * size_of::<PartialStats>()
     }
-
-    fn create_bucket(&self, index: usize) -> Option<PartialBucket> {
-        let entry = self.get_entry(index)?;
-        Some(PartialBucket {
-            key: BucketKey::Value(Value::String(String::from_utf8_lossy(entry.get_term()).into_owned())),
-            doc_count: entry.count,
-            children: entry.stats.iter().cloned().map(PartialAggregation::Stats).collect(),
-        })
-    }
 }
 
 /// Each run is over twice as long as the next, so a term is copied a logarithmic number of times.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TermCounts {
     runs: Vec<Arc<TermRun>>,
-    table: Option<Box<TermTable>>,
+    unsorted: Option<Box<UnsortedTerms>>,
 }
 
 impl TermCounts {
     pub fn is_empty(&self) -> bool {
-        self.runs.is_empty() && self.table.is_none()
+        self.runs.is_empty() && self.unsorted.is_none()
     }
 
     /// `term` is UTF-8. Terms are in any order, and may repeat.
     #[inline]
     pub fn add_unsorted_term(&mut self, term: &[u8], count: u64, stats: &[PartialStats]) {
-        self.table.get_or_insert_default().append_term(term, count, stats);
+        self.unsorted.get_or_insert_default().add_term(term, count, stats);
     }
 
     pub fn add_run(&mut self, mut run: Arc<TermRun>) {
@@ -273,21 +268,15 @@ impl TermCounts {
 
     pub fn merge(&mut self, other: &Self) {
         other.runs.iter().for_each(|run| self.add_run(run.clone()));
-        if let Some(others) = &other.table {
-            let table = self.table.get_or_insert_default();
-            table.insert_terms(&others.terms);
-            table.insert_terms(&others.pending_terms);
-        }
-        // Finalization would otherwise copy the table to add the runs.
-        if let Some(table) = &mut self.table {
-            table.insert_pending_terms();
-            self.runs.drain(..).for_each(|run| table.insert_terms(&run));
+        other.unsorted.iter().for_each(|others| self.unsorted.get_or_insert_default().merge(others));
+        if let Some(unsorted) = &mut self.unsorted {
+            self.runs.drain(..).for_each(|run| unsorted.add_run(&run));
         }
     }
 
     pub fn get_heap_size(&self) -> usize {
         self.runs.iter().map(|run| run.get_heap_size()).sum::<usize>()
-            + self.table.as_deref().map_or(0, TermTable::get_heap_size)
+            + self.unsorted.as_deref().map_or(0, UnsortedTerms::get_heap_size)
     }
 
     fn merge_runs(&self, is_cancelled: fn() -> bool) -> Option<Arc<TermRun>> {
@@ -296,34 +285,24 @@ impl TermCounts {
         runs.try_fold(shortest, |merged, run| run.merge_with(&merged, is_cancelled).map(Arc::new))
     }
 
-    /// Calls `visit` with a run that has each term once, in no order. Returns `None` once `is_cancelled` returns true.
-    fn visit_distinct_terms<T>(
-        &self,
-        is_cancelled: fn() -> bool,
-        visit: impl FnOnce(&TermRun) -> T,
-    ) -> Option<T> {
-        let run = self.merge_runs(is_cancelled)?;
-        Some(match self.table.as_deref() {
-            None => visit(&run),
-            Some(table) if run.entries.is_empty() && table.pending_terms.entries.is_empty() => {
-                visit(&table.terms)
-            }
-            Some(table) => {
-                let mut table = table.clone();
-                table.insert_pending_terms();
-                table.insert_terms(&run);
-                visit(&table.terms)
-            }
-        })
+    /// The unsorted terms together with those of `run`, unless all terms are sorted.
+    fn join_unsorted_terms(&self, run: &TermRun) -> Option<Cow<'_, UnsortedTerms>> {
+        let mut terms = Cow::Borrowed(self.unsorted.as_deref()?);
+        if !run.entries.is_empty() {
+            terms.to_mut().add_run(run);
+        }
+        Some(terms)
     }
 
     pub fn list_buckets(&self) -> Vec<PartialBucket> {
-        let list_buckets = |run: &TermRun| {
-            let mut indexes: Vec<_> = (0..run.entries.len()).collect();
-            indexes.sort_unstable_by(|&left, &right| run.compare_entries(left, right));
-            indexes.into_iter().filter_map(|index| run.create_bucket(index)).collect()
+        let run = self.merge_runs(|| false).expect("is_cancelled is always false");
+        let Some(terms) = self.join_unsorted_terms(&run) else {
+            return run.list_entries(0).map(Entry::create_bucket).collect();
         };
-        self.visit_distinct_terms(|| false, list_buckets).expect("is_cancelled is always false")
+        let terms = terms.find_distinct_terms();
+        let mut entries: Vec<_> = terms.list_entries().map(|(entry, _)| entry).collect();
+        entries.sort_unstable_by(Entry::compare_terms);
+        entries.into_iter().map(Entry::create_bucket).collect()
     }
 
     /// See [`select_terms`].
@@ -333,17 +312,19 @@ impl TermCounts {
         min_count: u64,
         order: TermOrder,
     ) -> Result<(Vec<PartialBucket>, u64)> {
-        let select_buckets = |run: &TermRun| {
+        let run = self
+            .merge_runs(is_job_cancelled)
+            .ok_or_else(|| format_error!(Cancelled, "the request was cancelled"))?;
+        let Some(terms) = self.join_unsorted_terms(&run) else {
             let counts = run.entries.iter().map(|entry| entry.1).enumerate();
-            let compare_keys = |left: &usize, right: &usize| match self.table {
-                Some(_) => run.compare_entries(*left, *right),
-                None => left.cmp(right),
-            };
-            let (selected, other_count) = select_terms(counts, size, min_count, order, compare_keys);
-            (selected.into_iter().filter_map(|entry| run.create_bucket(entry.0)).collect(), other_count)
+            let (selected, other_count) = select_terms(counts, size, min_count, order, usize::cmp);
+            let entries = selected.into_iter().filter_map(|(index, _)| run.get_entry(index));
+            return Ok((entries.map(Entry::create_bucket).collect(), other_count));
         };
-        self.visit_distinct_terms(is_job_cancelled, select_buckets)
-            .ok_or_else(|| format_error!(Cancelled, "the request was cancelled"))
+        let terms = terms.find_distinct_terms();
+        let counts = terms.list_entries().map(|(entry, _)| (entry, entry.count));
+        let (selected, other_count) = select_terms(counts, size, min_count, order, Entry::compare_terms);
+        Ok((selected.into_iter().map(|(entry, _)| entry.create_bucket()).collect(), other_count))
     }
 }
 
