@@ -67,7 +67,11 @@ impl SearcherNode {
         if !candidates.iter().any(|member| self.peers.is_local(member)) {
             candidates.push(self.local_member.clone());
         }
-        let hedging = Hedging::IfLate.enable_if(placement.is_recent && warm_count > 1);
+        let hedging = match warm_count {
+            _ if !placement.is_recent || warm_count == 0 => Hedging::Never,
+            1 => Hedging::NotEvenIfRefused,
+            _ => Hedging::IfLate,
+        };
         TaskGroup { candidates, hedging, task_indexes: Vec::new() }
     }
 

@@ -76,6 +76,8 @@ pub(crate) enum Hedging {
     Never,
     /// The request is late. The next node has the bytes in its cache.
     IfLate,
+    /// As `Never`, and a refusal is final too. The next node would load the bytes, and evict those of its own units.
+    NotEvenIfRefused,
 }
 
 impl Hedging {
@@ -441,6 +443,11 @@ impl Peers {
         let mut running = Vec::with_capacity(MAX_ATTEMPT_COUNT);
         let mut untried = candidates.iter();
         let mut last_error = None;
+        let warm_count = match hedging {
+            Hedging::NotEvenIfRefused => 1,
+            Hedging::IfLate => 2,
+            Hedging::Never => usize::MAX,
+        };
         loop {
             let latest = untried.next();
             if let Some(member) = latest {
@@ -470,7 +477,9 @@ impl Peers {
                         Err(error @ AttemptError::Transport(_)) => _ = last_error.get_or_insert(error),
                         Err(AttemptError::Refused(error)) if error.kind == ErrorKind::Overloaded => {
                             // A second refusal ends the search for a node with room.
-                            if let Some(AttemptError::Refused(_)) = last_error.replace(error.into()) {
+                            if matches!(last_error.replace(error.into()), Some(AttemptError::Refused(_)))
+                                || candidates.len() - untried.len() >= warm_count
+                            {
                                 untried = [].iter();
                             }
                         }
