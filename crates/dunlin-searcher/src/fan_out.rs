@@ -2,7 +2,8 @@
 //!
 //! Such a search needs an answer from every shard, so a refusal by one replica wastes the work of all the others. Each
 //! root therefore bounds its calls in progress. The excess waits here, where it has cost nothing yet, and the replicas'
-//! queues stay too short for them to refuse.
+//! queues stay too short for them to refuse. Calls differ in cost, so each refusal by a replica lowers the bound, and
+//! each answer raises it again.
 //!
 //! Invariant: a search is refused only while others are answered. If none is, the cause is an outage and not the load.
 
@@ -27,6 +28,10 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(6);
 /// The timeout for `OVERLOAD_PERIOD` after a refusal. In a lasting overload, waiting longer helps nobody.
 const OVERLOADED_QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
 const OVERLOAD_PERIOD: Duration = Duration::from_secs(2);
+/// The factors by which a replica's refusal and an answer change the weight of a call. At most one search in 20 is then
+/// refused after it has started.
+const REFUSAL_WEIGHT_FACTOR: f32 = 1.25;
+const ANSWER_WEIGHT_FACTOR: f32 = 0.99;
 /// The time in which the coordinator gives a new shard its replicas.
 const NEW_SHARD_PERIOD: Duration = Duration::from_secs(3);
 
@@ -39,6 +44,8 @@ pub(crate) struct FanOut {
 #[derive(Default)]
 struct State {
     answer_time: MonotonicTime,
+    /// A call takes this many permits more than one.
+    added_weight: f32,
     refusal_time: MonotonicTime,
     /// The shard count before the index last grew, and the time until which its new shards borrow replicas.
     growth: (usize, MonotonicTime),
@@ -64,8 +71,9 @@ impl FanOut {
         let is_overloaded =
             environment.get_monotonic_time() - self.state.lock().refusal_time < OVERLOAD_PERIOD;
         let timeout = if is_overloaded { OVERLOADED_QUEUE_TIMEOUT } else { QUEUE_TIMEOUT }.min(max_timeout);
-        let permit =
-            self.permits.acquire_many(shard_count.min(MAX_CALLS_PER_CORE / MIN_SEARCHES_PER_CORE) as u32);
+        let permit = self
+            .permits
+            .acquire_many(self.count_permits(shard_count.min(MAX_CALLS_PER_CORE / MIN_SEARCHES_PER_CORE)));
         if let Some(permit) = environment.run_with_timeout(timeout, permit).await {
             return Ok(permit.ok());
         }
@@ -85,7 +93,20 @@ impl FanOut {
     }
 
     pub(crate) fn record_answer(&self, now: MonotonicTime) {
-        self.state.lock().answer_time = now;
+        let mut state = self.state.lock();
+        (state.answer_time, state.added_weight) =
+            (now, ((1.0 + state.added_weight) * ANSWER_WEIGHT_FACTOR - 1.0).max(0.0));
+    }
+
+    pub(crate) fn record_replica_refusal(&self, shard_count: usize) {
+        let weight = &mut self.state.lock().added_weight;
+        *weight = ((1.0 + *weight) * REFUSAL_WEIGHT_FACTOR - 1.0)
+            .min((MAX_CALLS_PER_CORE / shard_count.max(1)).max(MIN_SEARCHES_PER_CORE) as f32);
+    }
+
+    /// At least one search runs for each core.
+    fn count_permits(&self, call_count: usize) -> u32 {
+        (call_count as f32 * (1.0 + self.state.lock().added_weight)).min(MAX_CALLS_PER_CORE as f32) as u32
     }
 
     /// Returns how many of the first shards of `index` are searched on their own replicas. A new shard of a busy index
@@ -140,5 +161,14 @@ mod tests {
         }
         permits.pop();
         assert!(admit_search().await.unwrap().is_some());
+    }
+
+    #[test]
+    fn refusals_by_replicas_lower_the_bound_until_answers_restore_it() {
+        let fan_out = FanOut::new(1);
+        (0..100).for_each(|_| fan_out.record_replica_refusal(8));
+        assert_eq!(fan_out.count_permits(8), MAX_CALLS_PER_CORE as u32);
+        (0..300).for_each(|_| fan_out.record_answer(MonotonicTime::default()));
+        assert_eq!(fan_out.count_permits(8), 8);
     }
 }

@@ -66,6 +66,9 @@ impl RootSearch<'_> {
                     ErrorKind::Overloaded | ErrorKind::BodyTooLarge | ErrorKind::Preempted
                 ) =>
             {
+                if error.kind == ErrorKind::Overloaded {
+                    fan_out.record_replica_refusal(self.indexes[0].shards.len());
+                }
                 Err(error)
             }
             _ => {
