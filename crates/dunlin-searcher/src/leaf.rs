@@ -162,8 +162,10 @@ impl SegmentWork {
     ) -> Result<Option<PartialResult>> {
         let entry = job.entry.clone();
         let (summary, deletes) = (&entry.summary, decode_deletes(&entry)?);
-        let build_mode =
-            if job.run_role == RunRole::AwaitsIndexes { BuildMode::Deferred } else { BuildMode::Immediate };
+        let build_mode = match job.run_role {
+            RunRole::AwaitsIndexes | RunRole::Counted { has_enough_hits: true } => BuildMode::Deferred,
+            _ => BuildMode::Immediate,
+        };
         let indexes = reads.column_indexes.open_segment(summary, self.tenant, build_mode);
         let context = SegmentContext {
             indexes: indexes.as_ref().map(|handle| handle.get_access()),
@@ -194,7 +196,7 @@ impl SegmentWork {
                 estimate_row_count(&entry, self.plan.get_time_range().intersect(job.time_range));
             counts.read_bytes += job.read_bytes;
         }
-        Ok(result.map(|result| if job.run_role == RunRole::Counted { result.into_hits() } else { result }))
+        Ok(result.map(|result| if job.run_role.is_counted() { result.into_hits() } else { result }))
     }
 }
 
@@ -473,14 +475,14 @@ impl<'a> Execution<'a> {
         let task = &self.tasks[job.task_index];
         let Some(hit_mode) = self.select_hit_mode(task) else { return Ok(None) };
         let (plan, entry) = (&self.plans[task.index as usize], &*task.entry);
-        if job.run_role == RunRole::Counted && hit_mode == HitMode::Skip {
+        if job.run_role.is_counted() && hit_mode == HitMode::Skip {
             return Ok(None);
         }
         let mut key = ResultKey::default();
         if let Some(results) = self.results {
             key = create_result_key(plan, entry, job.time_range, hit_mode);
             // A result with only hits has a key of its own.
-            key.2 ^= u128::from(job.run_role == RunRole::Counted);
+            key.2 ^= u128::from(job.run_role.is_counted());
             if let Some(result) = results.get(&key) {
                 return self.merge_cached_result(&result).map(|()| None);
             }

@@ -71,14 +71,24 @@ pub(crate) enum RunRole {
     None,
     /// The run lacks indexes for the search. The segment builds none of its own in their place.
     AwaitsIndexes,
-    /// The run's result covers the segment's rows, so only its hits may be merged.
-    Counted,
+    /// The run's result covers the segment's rows, so only its hits may be merged. If the run alone has enough of them, the
+    /// search reads few segments, and those build no index.
+    Counted {
+        has_enough_hits: bool,
+    },
     HasNoMatch,
 }
 
 impl RunRole {
-    pub(crate) fn from_result(result: &PartialResult) -> Self {
-        if result.get_row_count() == 0 { Self::HasNoMatch } else { Self::Counted }
+    pub(crate) fn from_result(result: &PartialResult, hit_limit: usize) -> Self {
+        match result.get_row_count() {
+            0 => Self::HasNoMatch,
+            row_count => Self::Counted { has_enough_hits: row_count >= hit_limit as u64 },
+        }
+    }
+
+    pub(crate) fn is_counted(self) -> bool {
+        matches!(self, Self::Counted { .. })
     }
 }
 

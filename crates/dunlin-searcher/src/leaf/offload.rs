@@ -20,7 +20,7 @@ use super::{Execution, estimate_row_count};
 use crate::fill::FillCause;
 use crate::messages::SegmentTask;
 use crate::peers::{AttemptError, Hedging};
-use crate::reading::{RunRole, SegmentJob};
+use crate::reading::SegmentJob;
 use crate::topology::Topology;
 
 /// A search stays here unless its remaining jobs would take this many times `SearcherConfig::offload_delay`.
@@ -130,7 +130,7 @@ impl Execution<'_> {
     fn may_offload(&self, job: &SegmentJob) -> bool {
         job.source.placement.fetch_unit.is_some()
             && !job.was_offloaded
-            && job.run_role != RunRole::Counted
+            && !job.run_role.is_counted()
             && job.is_recent()
             && self.request.kind == RequestKind::Search
     }

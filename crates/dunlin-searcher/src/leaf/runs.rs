@@ -52,7 +52,7 @@ impl Execution<'_> {
             slot.acquire().await;
             if let Some(result) = self.find_cell(run)? {
                 self.merge_cached_result(&result)?;
-                run.role = RunRole::from_result(&result);
+                run.role = RunRole::from_result(&result, self.request.get_hit_limit());
                 continue;
             }
             let Some(search) = self.create_run_search(run) else { continue };
@@ -79,7 +79,7 @@ impl Execution<'_> {
                 .await?;
         }
         for RunTasks { members, role, .. } in runs {
-            if role != RunRole::HasNoMatch && (role != RunRole::Counted || self.request.get_hit_limit() > 0) {
+            if role != RunRole::HasNoMatch && (!role.is_counted() || self.request.get_hit_limit() > 0) {
                 remaining.extend(members.into_iter().map(|(_, task_index)| (task_index, role)));
             }
         }
@@ -222,8 +222,9 @@ impl Execution<'_> {
         if is_build_due {
             self.start_build(search);
         }
-        run.role = result.as_ref().map_or(RunRole::AwaitsIndexes, RunRole::from_result);
+        run.role = RunRole::AwaitsIndexes;
         let Some(result) = result else { return Ok(()) };
+        run.role = RunRole::from_result(&result, self.request.get_hit_limit());
         self.node.metrics.executed_runs.inc();
         self.merge_result(&result, Duration::ZERO)?;
         if let Some(key) = self.create_cell_key(run) {
