@@ -1,15 +1,16 @@
 //! Times validation, building, merging, filtering and fetching on an NDJSON file, in CPU time of one thread.
 //!
 //! `cargo run --release -p dunlin-segment --example segment_bench -- FILE [PHASES] [GROUP_ROWS]`, where PHASES
-//! is a comma-separated subset of `validate,build,merge,fetch,filter`.
+//! is a comma-separated subset of `validate,build,merge,directory,fetch,filter`.
 
 use std::hint::black_box;
 
 use dunlin_core::{Epoch, SegmentId, SequenceNumber};
 use dunlin_schema::Mapping;
 use dunlin_segment::{
-    Bitmap, BuiltSegment, FilterProbe, GroupLimits, InputRow, MergeInput, ReadError, ReadResult, RowGroup,
-    Selection, TokenMatcher, build_segment_with_limits, merge_segments_with_limits, validate_document,
+    Bitmap, BuiltSegment, DirectoryWriter, FilterProbe, GroupLimits, InputRow, MergeInput, ReadError,
+    ReadResult, RowGroup, SegmentKeys, Selection, TokenMatcher, build_segment_with_limits,
+    merge_segments_with_limits, validate_document,
 };
 
 type BenchResult<T> = Result<T, Box<dyn std::error::Error>>;
@@ -49,6 +50,15 @@ fn merge_all(segments: &[BuiltSegment], limits: GroupLimits) -> dunlin_core::Res
         .map(|(reader, segment)| MergeInput { reader, source: &segment.bytes, deleted_rows: None })
         .collect();
     Ok(merge_segments_with_limits(SegmentId::default(), &Mapping::default(), &inputs, limits)?.segment)
+}
+
+/// Returns the directory's length.
+fn build_directory(segment: &BuiltSegment) -> BenchResult<usize> {
+    let (reader, mut keys) = (segment.open_reader()?, SegmentKeys::default());
+    keys.add_groups(&reader, &segment.bytes, 0..reader.get_group_count())
+        .map_err(dunlin_core::Error::from)?;
+    let input = keys.finish(&segment.summary).ok_or("the segment's keys are uneven")?;
+    Ok(DirectoryWriter::from_segments(SegmentId::default(), vec![input]).finish().1.len())
 }
 
 fn print_result(label: &str, nanos: f64, segments: &[BuiltSegment]) {
@@ -182,7 +192,7 @@ fn time_filters(segment: &BuiltSegment) -> BenchResult<()> {
 fn main() -> BenchResult<()> {
     let mut arguments = std::env::args().skip(1);
     let file = std::fs::read(arguments.next().ok_or("usage: segment_bench FILE [PHASES] [GROUP_ROWS]")?)?;
-    let phases = arguments.next().unwrap_or("validate,build,merge,fetch,filter".to_owned());
+    let phases = arguments.next().unwrap_or("validate,build,merge,directory,fetch,filter".to_owned());
     let defaults = GroupLimits::default();
     let limits = GroupLimits {
         max_rows: arguments.next().map_or(Ok(defaults.max_rows), |rows| rows.parse())?,
@@ -218,6 +228,11 @@ fn main() -> BenchResult<()> {
         time_merges(&rows, limits)?;
     }
     if let Some(segment) = build_segments(&rows, usize::MAX, limits)?.first() {
+        if phases.contains("directory") {
+            let (nanos, byte_count) = measure_cpu_time(|| build_directory(segment));
+            let [nanos, bytes] = [nanos, byte_count? as f64].map(|total| total / rows.len() as f64);
+            println!("{:<40} {nanos:>8.0} ns/line {bytes:>7.1} bytes/line", "id directory");
+        }
         if phases.contains("fetch") {
             time_fetches(segment, &rows)?;
         }
