@@ -27,6 +27,8 @@ use crate::runs::{form_runs, may_join_run};
 const MAX_FAST_RUN_DURATION: Duration = Duration::from_micros(500);
 /// A run that takes longer starts again on the pool.
 const MAX_INLINE_RUN_DURATION: Duration = Duration::from_millis(4);
+/// Each search converts each deleted row, so with more of them the members are searched one by one.
+const MAX_DELETED_ROW_COUNT: u64 = 8_192;
 
 /// A run, and the tasks of its members in the search's time range.
 struct RunTasks {
@@ -188,9 +190,13 @@ impl Execution<'_> {
         Ok(Some(merged))
     }
 
-    /// `None` if indexes cannot answer the plan, or if a member's deletes are invalid, which its job reports.
+    /// `None` if indexes cannot answer the plan, or if the deletes are many or invalid. A member's job reports the latter.
     fn create_run_search(&self, run: &RunTasks) -> Option<RunSearch> {
         let plan = Some(self.get_run_plan(run)).filter(|plan| plan.may_search_runs())?;
+        let deletes = run.members.iter().filter_map(|member| self.tasks[member.1].entry.deletes.as_ref());
+        if deletes.map(|deletes| u64::from(deletes.row_count)).sum::<u64>() > MAX_DELETED_ROW_COUNT {
+            return None;
+        }
         let mut deleted_rows = Vec::new();
         for &(position, task_index) in &run.members {
             let deletes = decode_deletes(&self.tasks[task_index].entry).ok()?;
