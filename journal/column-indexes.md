@@ -45,7 +45,7 @@ The drill-down steps were 1.3 to 1.4 times slower in that one run. Distinct coun
 Builds are another: a column that is filtered only a few times can cost up to twice its scans for each index. The two were not separated.
 
 The profile of the sparse mix is now flat. `match_range_avx512` has 1.9% of the samples, cache look-ups 3.4%, and no symbol over 3.8%. What remains is a fixed cost per segment, so the cost
-should still grow with the number of segments. Indexes over runs of segments would divide that; they are not built.
+should still grow with the number of segments. [Runs](runs.md) divide that.
 
 ## Rejected without a run
 
