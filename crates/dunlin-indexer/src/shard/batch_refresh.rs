@@ -14,7 +14,7 @@ use crate::state::{LARGE_BUFFER_BYTES, ShardState};
 /// Indexes with less in their buffers are built in batches, since a pool job costs as much as a few rows.
 const MAX_BATCHED_INDEX_BYTES: usize = 32 << 10;
 /// A batch takes a few milliseconds, during which a search of any of its indexes waits.
-pub(super) const BATCH_INDEX_COUNT: usize = 64;
+const BATCH_INDEX_COUNT: usize = 64;
 /// A request refreshes up to this many indexes one by one, which for small buffers needs no pool thread.
 const MAX_UNBATCHED_INDEX_COUNT: usize = 16;
 
@@ -26,7 +26,7 @@ impl Shard {
     ) -> Result<()> {
         let is_selected = |uuid: &IndexUuid| !excluded_indexes.contains(uuid);
         let uuids = self.state.lock().buffered_indexes.iter().copied().filter(is_selected).collect();
-        self.refresh_in_batches(uuids, Urgency::Background).await
+        self.refresh_in_batches(uuids, Urgency::Background, None).await
     }
 
     pub(super) async fn refresh_large_buffers(self: &Arc<Self>) -> Result<()> {
@@ -37,13 +37,13 @@ impl Shard {
             });
             large_buffer_indexes.iter().copied().collect()
         };
-        self.refresh_in_batches(uuids, Urgency::Background).await
+        self.refresh_in_batches(uuids, Urgency::Background, None).await
     }
 
     pub(super) async fn refresh_for_request(self: &Arc<Self>, uuids: Vec<IndexUuid>) -> Result<()> {
         match uuids.len() {
             ..=MAX_UNBATCHED_INDEX_COUNT => self.refresh_each(uuids, Urgency::Request).await,
-            _ => self.refresh_in_batches(uuids, Urgency::Request).await,
+            _ => self.refresh_in_batches(uuids, Urgency::Request, None).await,
         }
     }
 
@@ -52,7 +52,7 @@ impl Shard {
     }
 
     /// Returns those of `uuids` that can be built in batches, and the others.
-    pub(super) fn partition_small_buffers(&self, uuids: Vec<IndexUuid>) -> (Vec<IndexUuid>, Vec<IndexUuid>) {
+    fn partition_small_buffers(&self, uuids: Vec<IndexUuid>) -> (Vec<IndexUuid>, Vec<IndexUuid>) {
         let state = self.state.lock();
         let is_small = |uuid: &IndexUuid| {
             state.indexes.get(uuid).is_some_and(|index| index.buffer.byte_count < MAX_BATCHED_INDEX_BYTES)
@@ -60,7 +60,13 @@ impl Shard {
         uuids.into_iter().partition(is_small)
     }
 
-    async fn refresh_in_batches(self: &Arc<Self>, uuids: Vec<IndexUuid>, urgency: Urgency) -> Result<()> {
+    /// The batches run in the share of `tenant`.
+    pub(super) async fn refresh_in_batches(
+        self: &Arc<Self>,
+        uuids: Vec<IndexUuid>,
+        urgency: Urgency,
+        tenant: Option<u64>,
+    ) -> Result<()> {
         let (small_indexes, large_indexes) = self.partition_small_buffers(uuids);
         let batches: Vec<_> = large_indexes
             .chunks(1)
@@ -69,7 +75,7 @@ impl Shard {
             .collect();
         let refresh_batch = |mut uuids: Vec<IndexUuid>| async move {
             if uuids.len() > 1 {
-                uuids = self.refresh_together(uuids, urgency, None).await?;
+                uuids = self.refresh_together(uuids, urgency, tenant).await?;
             }
             self.refresh_each(uuids, urgency).await
         };
@@ -78,7 +84,7 @@ impl Shard {
     }
 
     /// Refreshes indexes with one pool job, in the share of `tenant`. Returns those that it left out: they are locked, or have deletes.
-    pub(super) async fn refresh_together(
+    async fn refresh_together(
         self: &Arc<Self>,
         mut uuids: Vec<IndexUuid>,
         urgency: Urgency,

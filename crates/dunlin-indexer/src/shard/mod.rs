@@ -75,8 +75,6 @@ pub(crate) struct Shard {
     pub seeding_locks: Mutex<HashMap<IndexUuid, Arc<tokio::sync::Mutex<()>>>>,
     views: Arc<Mutex<Views>>,
     read_leases: Mutex<ReadLeases>,
-    /// Held while a check of a set computes the keys of buffered rows.
-    key_lock: tokio::sync::Mutex<()>,
     history: HistoryCell,
     /// The end of the previous owner's lease. No read is answered before it.
     serving_time: MonotonicTime,
@@ -139,7 +137,6 @@ impl Shard {
             log,
             views: state.views.clone(),
             read_leases: Mutex::default(),
-            key_lock: Default::default(),
             state: Mutex::new(state),
             id_loader: IdLoader::default(),
             admission_queues: AdmissionQueues::default(),

@@ -5,7 +5,9 @@
 //! value, and have no row that satisfies the condition. Computing keys and building segments run on the CPU pool, in the
 //! tenant's share.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use dunlin_core::{CpuPriority, IndexUuid, MonotonicTime, Result, SequenceNumber};
@@ -27,8 +29,11 @@ const BUILD_INTERVAL_PER_CORE: Duration = Duration::from_micros(250);
 const BUILD_BURST: Duration = Duration::from_secs(4);
 /// After this many refreshes that advances have overtaken, the next advances build the indexes first.
 const MAX_OVERTAKEN_COUNT: u32 = 3;
+/// A check that has held the lock for this long, as when a refresh waits for the store, lets the next one have it.
+const MAX_LOCK_DURATION: Duration = Duration::from_millis(1_500);
 
-/// Bounds the rate at which set checks make a node build segments. They wait in the order of their arrival.
+/// Lets a node work for one shard's set check at a time. A view needs all its keys and builds done between two advances,
+/// which concurrent checks would make each other miss.
 #[derive(Default)]
 pub(crate) struct SetBuildPacer {
     /// The time at which the builds so far have used up their budget.
@@ -97,69 +102,67 @@ impl Shard {
         request: &SetViewRequest,
         check: &ShardSetRequest,
     ) -> Result<ShardSetView> {
-        let (mut refresh_count, mut key_permit) = (0, None);
-        loop {
-            let result = self.views.lock().create_set_view(check, &request.condition, self.node.get_time());
-            // A release advances past the durable sequence number, after it has stopped serving.
-            if !self.is_serving() {
-                return Err(create_not_owner_error(self.id));
-            }
-            let PendingWork { unknown_indexes, stale_indexes } = match result {
-                Ok(view) => return Ok(view),
-                Err(work) => work,
-            };
-            if unknown_indexes.is_empty() {
-                key_permit = None;
-                refresh_count += 1;
-                if refresh_count > MAX_OVERTAKEN_COUNT {
-                    self.views.lock().request_prebuilds(&stale_indexes, self.node.get_time());
-                }
-                self.refresh_for_set(stale_indexes, request.tenant).await?;
-            } else if key_permit.is_none() {
-                // Another check may be computing the same keys.
-                key_permit = Some(self.key_lock.lock().await);
-            } else {
-                self.compute_buffer_keys(&unknown_indexes, request.tenant).await?;
-            }
+        if let Ok(view) = self.try_set_view(request, check)? {
+            return Ok(view);
+        }
+        let (environment, built_count) = (&self.node.environment, AtomicU32::new(0));
+        let mut view = pin!(self.complete_set_view(request, check, &built_count));
+        let mut budget_time = self.node.set_builds.budget_time.lock().await;
+        environment.sleep_until(*budget_time - BUILD_BURST).await;
+        let result = environment.run_with_timeout(MAX_LOCK_DURATION, &mut view).await;
+        let cost = BUILD_INTERVAL_PER_CORE * built_count.load(Ordering::Relaxed)
+            / environment.get_core_count() as u32;
+        *budget_time = self.node.get_time().max(*budget_time) + cost;
+        drop(budget_time);
+        match result {
+            Some(result) => result,
+            None => view.await,
         }
     }
 
-    /// One shard of the node at a time, so that each is likely to finish between two of its advances.
-    async fn refresh_for_set(self: &Arc<Self>, mut uuids: Vec<IndexUuid>, tenant: u64) -> Result<()> {
-        self.seed_for_view(&uuids).await?;
-        let environment = &self.node.environment;
-        let mut budget_time = self.node.set_builds.budget_time.lock().await;
-        environment.sleep_until(*budget_time - BUILD_BURST).await;
-        {
-            let views = self.views.lock();
-            uuids.retain(|uuid| views.needs_refresh(*uuid));
+    fn try_set_view(
+        &self,
+        request: &SetViewRequest,
+        check: &ShardSetRequest,
+    ) -> Result<Result<ShardSetView, PendingWork>> {
+        let result = self.views.lock().create_set_view(check, &request.condition, self.node.get_time());
+        // A release advances past the durable sequence number, after it has stopped serving.
+        if self.is_serving() { Ok(result) } else { Err(create_not_owner_error(self.id)) }
+    }
+
+    /// Adds the indexes that it refreshes to `built_count`.
+    async fn complete_set_view(
+        self: &Arc<Self>,
+        request: &SetViewRequest,
+        check: &ShardSetRequest,
+        built_count: &AtomicU32,
+    ) -> Result<ShardSetView> {
+        let mut refresh_count = 0;
+        loop {
+            let PendingWork { unknown_indexes, stale_indexes } = match self.try_set_view(request, check)? {
+                Ok(view) => return Ok(view),
+                Err(work) => work,
+            };
+            if !unknown_indexes.is_empty() {
+                self.compute_buffer_keys(&unknown_indexes, request.tenant).await?;
+                continue;
+            }
+            refresh_count += 1;
+            if refresh_count > MAX_OVERTAKEN_COUNT {
+                self.views.lock().request_prebuilds(&stale_indexes, self.node.get_time());
+            }
+            built_count.fetch_add(stale_indexes.len() as u32, Ordering::Relaxed);
+            self.seed_for_view(&stale_indexes).await?;
+            self.refresh_in_batches(stale_indexes, Urgency::Advance, Some(request.tenant)).await?;
         }
-        let cost = BUILD_INTERVAL_PER_CORE * uuids.len() as u32 / environment.get_core_count() as u32;
-        *budget_time = self.node.get_time().max(*budget_time) + cost;
-        let (small_indexes, others) = self.partition_small_buffers(uuids);
-        let refresh_batch =
-            |uuids: Vec<IndexUuid>| self.refresh_together(uuids, Urgency::Advance, Some(tenant));
-        let batches: Vec<_> =
-            small_indexes.chunks(super::batch_refresh::BATCH_INDEX_COUNT).map(<[_]>::to_vec).collect();
-        let remaining: Vec<Vec<IndexUuid>> = stream::iter(batches)
-            .map(refresh_batch)
-            .buffer_unordered(environment.get_core_count())
-            .try_collect()
-            .await?;
-        // These may wait for the store or for another refresh, which must not delay other shards.
-        drop(budget_time);
-        let remaining = others.into_iter().chain(remaining.into_iter().flatten());
-        let refreshes = stream::iter(remaining).map(|uuid| self.refresh_index(uuid, Urgency::Advance));
-        refreshes.buffer_unordered(environment.get_core_count() * 2).try_collect().await
     }
 
     async fn compute_buffer_keys(&self, uuids: &[IndexUuid], tenant: u64) -> Result<()> {
         let compute_batch = |uuids: Vec<IndexUuid>| async move {
             let jobs = self.create_key_jobs(&uuids);
             let compute_all = move || jobs.into_iter().map(KeyJob::compute_keys).collect::<Result<Vec<_>>>();
-            // The job holds no lock of an index, so it can have the lowest priority.
             let updates =
-                self.node.environment.run_tenant_job(CpuPriority::Background, tenant, compute_all).await??;
+                self.node.environment.run_tenant_job(CpuPriority::Foreground, tenant, compute_all).await??;
             self.views.lock().add_buffer_keys(updates);
             Ok(())
         };
