@@ -22,6 +22,8 @@ use crate::routing::{compute_routing_key, compute_search_id};
 use crate::running::SearchTask;
 use crate::units::compute_shard_unit;
 
+/// A root's passes over this many indexes and their segments would block an I/O thread for tens of milliseconds.
+const MIN_HEAVY_INDEX_COUNT: usize = 8_192;
 const MAX_LISTED_INDEX_COUNT: usize = 10;
 /// A node lists its oldest tasks.
 const MAX_LISTED_TASK_COUNT: usize = 100;
@@ -144,6 +146,9 @@ impl SearcherNode {
         });
         self.tasks.lock().insert(task.number, task.clone());
         let mut registration = TaskRegistration { node: self, task, outcome: "abandoned" };
+        if task.indexes.len() >= MIN_HEAVY_INDEX_COUNT {
+            task.ticket.set_class(dunlin_scheduler::SearchClass::Heavy);
+        }
         let start_heavy = || {
             let (node, call, task) = (self.clone(), call.clone(), task.clone());
             async move { node.run_root_request(&call, &task.ticket, metered_unit).await }.boxed()
