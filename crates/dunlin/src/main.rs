@@ -60,6 +60,10 @@ enum Command {
     Ingest(ingest::IngestArguments),
     /// Print or export the lines that match a query.
     Search(search::SearchArguments),
+    /// Run an ES|QL query and print its table.
+    Query(search::EsqlArguments),
+    /// Group the lines that match a query by the pattern of their message.
+    Patterns(search::PatternsArguments),
     /// Print the lines that match a query as they arrive.
     Tail(tail::TailArguments),
     /// Create, change, list and revoke API keys.
@@ -130,6 +134,12 @@ fn run_command(arguments: Arguments) -> Result<()> {
             Command::Ingest(arguments) => ingest::run_ingest(arguments).await,
             Command::Search(arguments) => {
                 search::run_search(arguments).await.or_else(search::ignore_broken_pipe)
+            }
+            Command::Query(arguments) => {
+                search::run_query(arguments).await.or_else(search::ignore_broken_pipe)
+            }
+            Command::Patterns(arguments) => {
+                search::run_patterns(arguments).await.or_else(search::ignore_broken_pipe)
             }
             Command::Tail(arguments) => tail::run_tail(arguments).await.or_else(search::ignore_broken_pipe),
             Command::Key(command) => key::run_key_command(command).await.or_else(search::ignore_broken_pipe),

@@ -14,6 +14,16 @@ use super::output::format_time;
 use crate::json_members::{decode_value, flatten_members};
 use crate::terminal::escape_text;
 
+/// Without it, Excel does not read UTF-8.
+pub const BYTE_ORDER_MARK: char = '\u{feff}';
+
+pub fn format_cell(text: &str, is_string: bool, is_terminal: bool) -> String {
+    // A spreadsheet would run such a string as a formula.
+    let is_formula = is_string && text.trim_start().starts_with(['=', '+', '-', '@']);
+    let cell = [if is_formula { "\"'" } else { "\"" }, &text.replace('"', "\"\""), "\""].concat();
+    if is_terminal { escape_text(&cell) } else { cell }
+}
+
 pub struct CsvWriter {
     column_indexes: HashMap<String, usize>,
     header: String,
@@ -26,18 +36,14 @@ impl CsvWriter {
     pub fn new() -> Result<Self> {
         Ok(Self {
             column_indexes: HashMap::new(),
-            // Without a byte order mark, Excel does not read UTF-8.
-            header: "\u{feff}\"_index\"".to_owned(),
+            header: format!("{BYTE_ORDER_MARK}\"_index\""),
             rows: BufWriter::with_capacity(1 << 16, tempfile::tempfile()?),
             is_terminal: std::io::stdout().is_terminal(),
         })
     }
 
     fn format_cell(&self, text: &str, is_string: bool) -> String {
-        // A spreadsheet would run such a string as a formula.
-        let is_formula = is_string && text.trim_start().starts_with(['=', '+', '-', '@']);
-        let cell = [if is_formula { "\"'" } else { "\"" }, &text.replace('"', "\"\""), "\""].concat();
-        if self.is_terminal { escape_text(&cell) } else { cell }
+        format_cell(text, is_string, self.is_terminal)
     }
 
     pub fn add_row(&mut self, hit: &Hit) -> Result<()> {

@@ -4,7 +4,9 @@ mod context;
 mod csv;
 mod hints;
 mod output;
+mod patterns;
 mod point_in_time;
+mod table;
 
 use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
@@ -17,7 +19,9 @@ use serde_json::{Value, json};
 use self::csv::CsvWriter;
 use self::output::OutputFormat;
 pub use self::output::{HitWriter, ignore_broken_pipe};
+pub use self::patterns::{PatternsArguments, run_patterns};
 use self::point_in_time::PointInTime;
+pub use self::table::{EsqlArguments, run_query};
 use crate::client::{ClusterArguments, ClusterClient, OversizedResponse, parse_index_expression};
 
 const PAGE_SIZE: usize = 2_000;

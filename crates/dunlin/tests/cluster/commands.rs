@@ -106,6 +106,54 @@ async fn ingest_reports_refused_lines_and_search_escapes_control_characters() {
 }
 
 #[tokio::test]
+async fn query_and_patterns_print_tables() {
+    let cluster = DevCluster::start(&SMALL_CLUSTER).await;
+    let (url, disk_message) = (&cluster.api.url, "=disk 7 \u{1b}[2Jis full");
+    let messages = [
+        (0, "took 1ms"),
+        (10, "took 2ms"),
+        (11, "took 3ms"),
+        (21, "took 5ms"),
+        (22, "took 4ms"),
+        (23, disk_message),
+    ];
+    let lines = messages.map(|(minute, text)| {
+        format!("{}\n", json!({"@timestamp": format!("2026-01-02T03:{minute:02}:00Z"), "message": text}))
+    });
+    assert!(run_with_input(url, &["ingest", "-"], lines.concat().as_bytes()).await.is_success);
+
+    let window = [
+        "patterns",
+        "--index",
+        "logs-*,-other*",
+        "--since",
+        "2026-01-02 03:20",
+        "--until",
+        "2026-01-02 03:30",
+    ];
+    let output = run_with_input(url, &window, b"").await;
+    let expected_lines = [
+        "count  earlier_count  first_time                pattern       example",
+        "    2              2  2026-01-02T03:21:00.000Z  took          took 5ms",
+        r"    1              0  2026-01-02T03:23:00.000Z  disk is full  =disk 7 \u001b[2Jis full",
+    ];
+    assert_eq!(Vec::from_iter(output.stdout.lines()), expected_lines, "{}", output.stderr);
+    assert_eq!(output.stderr, "2 of 2 patterns in 3 matching lines\n");
+    let text =
+        cluster.run_command(&[&window[..], &["--order", "growth", "--json", "-n", "1"]].concat()).await;
+    let row: serde_json::Value = serde_json::from_str(&text).unwrap();
+    assert_eq!((&row["pattern"], &row["example"]), (&json!(".*?disk.+?is.+?full.*?"), &json!(disk_message)));
+    let text = cluster.run_command(&["patterns", "took"]).await;
+    assert_eq!(text.lines().last(), Some("    5  2026-01-02T03:00:00.000Z  took     took 1ms"));
+
+    let query = b"FROM logs-* | STATS n = COUNT(*), start = LEFT(MIN(message), 5)";
+    let output = run_with_input(url, &["query", "-", "--csv", "--since", "2026-01-02 03:20"], query).await;
+    assert_eq!(output.stdout, "\u{feff}\"n\",\"start\"\r\n\"3\",\"'=disk\"\r\n", "{}", output.stderr);
+    let output = run_with_input(url, &["query", "FROM logs-* | KEEP absent"], b"").await;
+    assert!(!output.is_success && output.stderr.contains("line 1:20: Unknown column"), "{}", output.stderr);
+}
+
+#[tokio::test]
 async fn ingest_infers_year_from_file_redirected_to_standard_input() {
     let cluster = DevCluster::start(&SMALL_CLUSTER).await;
     let file = tempfile::NamedTempFile::new().unwrap();
