@@ -67,6 +67,7 @@ fn build_response(hit_count: u32) -> SearchResponse {
     response.result.aggregations.push(AggregationResult::Buckets {
         buckets: (0..60).map(build_bucket).collect(),
         other_doc_count: 0,
+        details: None,
     });
     response
 }

@@ -32,6 +32,7 @@ pub use response::{
     ResponseMetadata, check_response_size, get_error_type, write_count_response, write_search_response,
 };
 pub use search::{
-    ParsedSearch, PointInTimeReference, parse_count, parse_query, parse_search, validate_alias_filter,
+    ParsedSearch, PointInTimeReference, parse_count, parse_deletion, parse_query, parse_search,
+    validate_alias_filter,
 };
 pub use source_filter::{SourceFilter, apply_mapping_filter};

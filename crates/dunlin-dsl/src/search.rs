@@ -26,7 +26,6 @@ const UNSUPPORTED_KEYS: &[&str] = &[
     "suggest",
     "explain",
     "min_score",
-    "terminate_after",
     "indices_boost",
     "knn",
     "rank",
@@ -42,6 +41,17 @@ pub struct PointInTimeReference {
     pub keep_alive: Option<Duration>,
 }
 
+/// The effect of `terminate_after`.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) enum Termination {
+    #[default]
+    Unrequested,
+    /// Aggregations cover every match.
+    Never,
+    /// The request counts up to the limit, even if the response `hides_total`.
+    AtCountLimit { hides_total: bool },
+}
+
 /// A validated search, and what is needed to write its response.
 #[derive(Clone, Debug, Default)]
 pub struct ParsedSearch {
@@ -51,6 +61,7 @@ pub struct ParsedSearch {
     pub is_profiled: bool,
     /// `rest_total_hits_as_int`.
     pub writes_total_as_integer: bool,
+    pub(crate) termination: Termination,
     pub(crate) has_typed_keys: bool,
     pub(crate) hit_options: HitOptions,
     /// Parallel to `request.aggregations`.
@@ -63,6 +74,21 @@ impl ParsedSearch {
         let mut patterns = Vec::from_iter(self.hit_options.list_field_patterns());
         self.aggregations.iter().for_each(|format| format.collect_hit_field_patterns(&mut patterns));
         patterns
+    }
+
+    /// Reads `terminate_after`, which limits the hits and their total.
+    fn take_termination(&mut self, object: &mut ObjectReader) -> Result<()> {
+        let Some(limit @ 1..) = object.take_integer::<u32>("terminate_after")? else { return Ok(()) };
+        let request = &mut self.request;
+        if !request.aggregations.is_empty() {
+            self.termination = Termination::Never;
+            return Ok(());
+        }
+        self.termination =
+            Termination::AtCountLimit { hides_total: request.track_total_hits == TrackTotalHits::Disabled };
+        request.size = request.size.min(limit.saturating_sub(request.from));
+        request.track_total_hits = TrackTotalHits::UpTo(limit.into());
+        Ok(())
     }
 
     /// What the searcher has to fetch for each hit.
@@ -99,13 +125,27 @@ fn parse_alias_filter(json: &[u8], now: Timestamp, origin: QueryOrigin) -> Resul
 
 /// Parses the body of `_count`, which may be empty, to a search for an exact total and no hits.
 pub fn parse_count(body: &[u8], parameters: &Parameters, now: Timestamp) -> Result<ParsedSearch> {
+    read_count(body, parameters, &create_search_parser(now))
+}
+
+/// As [`parse_count`], but refuses a `null` clause.
+pub fn parse_deletion(body: &[u8], parameters: &Parameters, now: Timestamp) -> Result<ParsedSearch> {
+    read_count(body, parameters, &QueryParser::new(now))
+}
+
+fn create_search_parser(now: Timestamp) -> QueryParser {
+    let mut parser = QueryParser::new(now);
+    parser.skips_null_clauses = true;
+    parser
+}
+
+fn read_count(body: &[u8], parameters: &Parameters, parser: &QueryParser) -> Result<ParsedSearch> {
     let mut body = Json::parse(body)?;
     apply_parameters(&mut body, parameters);
     Node::from_root(&body).read_object_with(|object| {
         object.refuse_enabled(UNSUPPORTED_KEYS)?;
         object.refuse_enabled(&["profile"])?;
-        let query =
-            object.take_value("query", |node| QueryParser::new(now).read_query(node, 0))?.unwrap_or_default();
+        let query = object.take_value("query", |node| parser.read_query(node, 0))?.unwrap_or_default();
         let request = SearchRequest {
             query,
             size: 0,
@@ -113,7 +153,8 @@ pub fn parse_count(body: &[u8], parameters: &Parameters, now: Timestamp) -> Resu
             ..SearchRequest::default()
         };
         request.validate()?;
-        Ok(ParsedSearch { request, timeout: take_timeout(object)?, ..ParsedSearch::default() })
+        let mut search = ParsedSearch { request, timeout: take_timeout(object)?, ..ParsedSearch::default() };
+        search.take_termination(object).map(|()| search)
     })
 }
 
@@ -134,7 +175,7 @@ fn read_search(object: &mut ObjectReader, parameters: &Parameters, now: Timestam
     {
         return Err(format_error!(InvalidArgument, "No search type for [{name}]"));
     }
-    let parser = QueryParser::new(now);
+    let parser = create_search_parser(now);
     let is_scroll = find_parameter(parameters, "scroll").is_some();
     let writes_total_as_integer = read_flag(parameters, "rest_total_hits_as_int")?;
     let point_in_time = object.take_value("pit", read_point_in_time)?;
@@ -217,7 +258,7 @@ fn read_search(object: &mut ObjectReader, parameters: &Parameters, now: Timestam
     }
     let aggregations;
     (request.aggregations, aggregations) = take_aggregations(&parser, object, 0)?;
-    Ok(ParsedSearch {
+    let mut search = ParsedSearch {
         request,
         point_in_time,
         timeout: take_timeout(object)?,
@@ -226,7 +267,13 @@ fn read_search(object: &mut ObjectReader, parameters: &Parameters, now: Timestam
         has_typed_keys: read_flag(parameters, "typed_keys")?,
         hit_options,
         aggregations,
-    })
+        ..ParsedSearch::default()
+    };
+    search.take_termination(object)?;
+    if is_scroll && search.termination != Termination::Unrequested {
+        return Err(format_error!(InvalidArgument, "[terminate_after] cannot be used in a scroll context"));
+    }
+    Ok(search)
 }
 
 /// Reads `from` and `size`.

@@ -28,7 +28,7 @@ pub(crate) struct BucketPlan {
 }
 
 fn create_source(field: &InputField) -> ValueSource {
-    ValueSource { field: field.name.clone(), missing: None }
+    ValueSource::new(&field.name)
 }
 
 impl BucketPlan {
@@ -186,7 +186,7 @@ impl BucketPlan {
         };
         for result in results {
             match result {
-                AggregationResult::Buckets { buckets, other_doc_count }
+                AggregationResult::Buckets { buckets, other_doc_count, .. }
                     if *other_doc_count == 0 || self.is_limited =>
                 {
                     for bucket in buckets {

@@ -63,7 +63,7 @@ fn create_wildcard(field: &str, pattern: &str) -> Query {
 }
 
 fn create_source(field: &str) -> ValueSource {
-    ValueSource { field: field.to_owned(), missing: None }
+    ValueSource::new(field)
 }
 
 fn create_aggregation(kind: AggregationKind, children: Vec<Aggregation>) -> Vec<Aggregation> {
@@ -72,6 +72,7 @@ fn create_aggregation(kind: AggregationKind, children: Vec<Aggregation>) -> Vec<
 
 fn create_terms(field: &str, min_doc_count: u64, children: Vec<Aggregation>) -> Vec<Aggregation> {
     let source = ValueSource {
+        transform: None,
         missing: (min_doc_count == 0).then(|| Literal::from_text("unknown")),
         ..create_source(field)
     };

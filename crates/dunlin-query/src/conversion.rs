@@ -13,8 +13,9 @@ use dunlin_segment::{
 };
 use multiversion::multiversion;
 
+use crate::category::create_category;
 use crate::cursor::create_date_or_integer;
-use crate::{Literal, Value};
+use crate::{Literal, Value, ValueTransform};
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Conversion {
@@ -31,6 +32,8 @@ pub(crate) enum Conversion {
     Adjusted(Box<Self>, ValueOptions),
     /// As the conversion inside, but the strings that [`parse_template_date`] reads are dates.
     Formatted(Box<Self>, DateFormat),
+    /// The results of the conversion inside, transformed. It reads no literal.
+    Transformed(Box<Self>, ValueTransform),
     /// Numbers and booleans.
     Scalars,
     /// Numbers, without the strings that spell one.
@@ -132,7 +135,26 @@ pub(crate) fn round_number(value: Value, options: &ValueOptions, is_bound: bool)
     })
 }
 
+impl ValueTransform {
+    fn transform_value(&self, value: &Value) -> Value {
+        let result = match self {
+            Self::Script(script) => value
+                .to_f64()
+                .map(|number| script.evaluate(&[number]))
+                .filter(|result| result.is_finite())
+                .map(Value::Float),
+            Self::Category => create_category(&crate::table::format_value(value)).map(Value::String),
+        };
+        result.unwrap_or_default()
+    }
+}
+
 impl Conversion {
+    /// Whether it yields the categories of whole strings.
+    pub fn yields_categories(&self) -> bool {
+        matches!(self, Self::Transformed(inner, ValueTransform::Category) if **inner == Self::Keyword { ignore_above: None })
+    }
+
     pub fn apply_options(self, options: ValueOptions) -> Self {
         let options = ValueOptions { date_template: None, ..options };
         if options == ValueOptions::default() { self } else { Self::Adjusted(Box::new(self), options) }
@@ -173,7 +195,9 @@ impl Conversion {
             (Self::Raw | Self::RawWithDates { .. } | Self::Metric | Self::Keyword { .. }, _) => true,
             (Self::Mixed(_), _) => true,
             (Self::Unconverted(inner), _) => !inner.accepts_all(value_type),
-            (Self::Adjusted(inner, _) | Self::Formatted(inner, _), _) => inner.accepts_some(value_type),
+            (Self::Adjusted(inner, _) | Self::Formatted(inner, _) | Self::Transformed(inner, _), _) => {
+                inner.accepts_some(value_type)
+            }
             (_, ValueType::String) => !matches!(self, Self::Scalars | Self::PlainNumbers | Self::ScalarText),
             (_, ValueType::Boolean) => matches!(self, Self::Scalars | Self::ScalarText | Self::Boolean),
             _ => !matches!(
@@ -219,6 +243,7 @@ impl Conversion {
                 | Self::Finite(_)
                 | Self::Unconverted(_)
                 | Self::Formatted(..)
+                | Self::Transformed(..)
                 | Self::Date { format: Some(_), .. }
         )
     }
@@ -303,6 +328,7 @@ impl Conversion {
             (Self::Adjusted(inner, options), _) => inner.convert_rounded_number(number, options),
             (Self::Formatted(inner, _), _) => inner.convert_rounded_number(number, &ValueOptions::default()),
             (Self::Mixed(_), _) => convert_raw_number(number),
+            (Self::Transformed(inner, transform), _) => inner.convert_transformed_number(number, transform),
             (Self::Unconverted(inner), _) => inner.read_unconverted_number(number),
             (_, Number::Boolean(_)) => Value::Missing,
             _ => self.narrow_number(convert_raw_number(number)),
@@ -316,6 +342,11 @@ impl Conversion {
             return Self::Keyword { ignore_above: options.ignore_above }.convert_number(number);
         }
         round_number(self.convert_number(number), options, false)
+    }
+
+    #[inline(never)]
+    fn convert_transformed_number(&self, number: Number, transform: &ValueTransform) -> Value {
+        transform.transform_value(&self.convert_number(number))
     }
 
     /// `number`, if it does not fit this conversion.
@@ -392,6 +423,10 @@ impl Conversion {
                 return Self::Keyword { ignore_above }.convert_string(text, output);
             }
             Self::NonScalarStrings if Value::parse_scalar(text).is_some() => None,
+            Self::Transformed(inner, transform) => {
+                inner.convert_string(text, output);
+                Some(transform.transform_value(output))
+            }
             Self::Unconverted(inner) => {
                 inner.convert_string(text, output);
                 (output.is_missing() && !text.is_empty()).then(|| Value::String(text.to_owned()))

@@ -22,6 +22,7 @@ mod plan;
 mod request;
 mod response;
 mod result;
+mod script;
 mod sort_mode;
 mod substrings;
 pub mod table;

@@ -80,6 +80,7 @@ pub enum AggregationResult {
     Buckets {
         buckets: Vec<Bucket>,
         other_doc_count: u64,
+        details: Option<Box<BucketDetails>>,
     },
     SingleBucket(Bucket),
     /// `None` is `null`. With `is_date`, the value is in milliseconds since the Unix epoch.
@@ -107,6 +108,14 @@ pub enum AggregationResult {
         keys: Vec<BucketKey>,
     },
     Table(crate::table::Table),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum BucketDetails {
+    /// Such as `7d`.
+    Interval(String),
+    /// The rows of the foreground and of the background, and for each bucket its score and its count in the background.
+    Significance { foreground_count: u64, background_count: u64, scores: Vec<(f64, u64)> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

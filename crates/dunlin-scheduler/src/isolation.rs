@@ -51,7 +51,7 @@ fn list_unbounded_parts(request: &SearchRequest) -> Vec<Option<&str>> {
                 AggregationKind::Terms(terms) => {
                     parts.push(terms.extra_sources.is_empty().then_some(&terms.source.field))
                 }
-                AggregationKind::Table(_) => parts.push(None),
+                AggregationKind::SignificantTerms(_) | AggregationKind::Table(_) => parts.push(None),
                 _ => {}
             }
             add_parts(&aggregation.children, parts);

@@ -8,6 +8,7 @@ mod by_set;
 mod by_shard;
 mod nested_terms;
 mod progress;
+mod survey;
 mod term_listing;
 
 use std::collections::BTreeMap;
@@ -224,7 +225,7 @@ impl RootSearch<'_> {
         let view_timeout =
             VIEW_TIMEOUT.saturating_sub(environment.get_monotonic_time() - start_time).max(VIEW_TIMEOUT / 4);
         let mut view_start_time =
-            if self.request.needs_term_listing() { TimeRange::ALL } else { self.time_range }.start;
+            if self.request.reads_all_times() { TimeRange::ALL } else { self.time_range }.start;
         loop {
             let now = environment.get_monotonic_time();
             let request = SnapshotRequest {
@@ -354,6 +355,11 @@ impl RootSearch<'_> {
                     &needs_restart,
                 ))
                 .await?;
+            }
+            if request.needs_survey() {
+                let (segments, request) =
+                    ((snapshot, |id| excluded.contains_key(&id)), Arc::make_mut(&mut request));
+                Box::pin(self.run_survey(segments, request, &mut slot, &mut outcome, &needs_restart)).await?;
             }
             if request.needs_statistics() {
                 let statistics_request = Arc::new(request.create_statistics_request());

@@ -131,6 +131,7 @@ pub(crate) fn can_search_by_shard(
         && request.kind == RequestKind::Search
         && !(options.wait_for_writes
             || request.needs_statistics()
+            || request.needs_survey()
             || starts_breadth_first(request)
             || has_top_hits(&request.aggregations))
 }

@@ -119,7 +119,7 @@ async fn retain_matching_indexes(
     let mut search = SearchRequest { query: filter.clone(), ..SearchRequest::default() };
     // Without an aggregation, a search stops at its first match.
     if indexes.len() > 1 {
-        let source = ValueSource { field: "_index".to_owned(), missing: None };
+        let source = ValueSource::new("_index");
         let kind = AggregationKind::Terms(TermsAggregation {
             size: indexes.len() as u32,
             ..TermsAggregation::new(source)

@@ -107,7 +107,7 @@ async fn read_options(request: &Request<'_>) -> Result<(Options, MemoryReservati
         merge_option("conflicts", request.find_parameter("conflicts"), body_conflicts.as_deref())?;
     let (byte_count, parameters, now) =
         (search_body.len(), request.parameters.to_vec(), request.get_wall_time());
-    let parse = move || dunlin_dsl::parse_count(&search_body, &parameters, now);
+    let parse = move || dunlin_dsl::parse_deletion(&search_body, &parameters, now);
     let (mut search, parsed_memory) = request.parse_query_text(byte_count, parse).await?;
     search.request.sort = vec![SortField::new(SortKey::Doc, SortOrder::Ascending)];
     let options = Options {

@@ -19,7 +19,7 @@ const MAX_RARE_DOC_COUNT: u32 = 100;
 
 impl AggregationReader<'_, '_> {
     /// Reads the options that `terms` and `multi_terms` share.
-    fn take_terms_options(&mut self, source: ValueSource) -> Result<TermsAggregation> {
+    pub(super) fn take_terms_options(&mut self, source: ValueSource) -> Result<TermsAggregation> {
         // Counts are exact, so nothing depends on how shards would have been asked.
         self.object.ignore_keys(&["shard_size", "shard_min_doc_count", "execution_hint", "collect_mode"]);
         Ok(TermsAggregation {
@@ -30,19 +30,19 @@ impl AggregationReader<'_, '_> {
         })
     }
 
-    fn take_term_filters(&mut self, terms: TermsAggregation) -> Result<AggregationKind> {
-        Ok(AggregationKind::Terms(TermsAggregation {
+    pub(super) fn take_term_filters(&mut self, terms: TermsAggregation) -> Result<TermsAggregation> {
+        Ok(TermsAggregation {
             include: self.object.take_value("include", |node| read_term_filter(node, &self.dates))?,
             exclude: self.object.take_value("exclude", |node| read_term_filter(node, &self.dates))?,
             ..terms
-        }))
+        })
     }
 
     pub(super) fn read_terms(&mut self) -> Result<ParsedAggregation> {
         let source = self.take_source()?;
         let terms = self.take_terms_options(source)?;
         let shows_count_error = self.object.take_flag("show_term_doc_count_error")?;
-        Ok((self.take_term_filters(terms)?, Layout::Terms { shows_count_error }))
+        Ok((AggregationKind::Terms(self.take_term_filters(terms)?), Layout::Terms { shows_count_error }))
     }
 
     pub(super) fn read_multi_terms(&mut self) -> Result<ParsedAggregation> {
@@ -88,7 +88,7 @@ impl AggregationReader<'_, '_> {
             max_doc_count: Some(max_doc_count.into()),
             ..TermsAggregation::new(self.take_source()?)
         };
-        Ok((self.take_term_filters(terms)?, Layout::RareTerms))
+        Ok((AggregationKind::Terms(self.take_term_filters(terms)?), Layout::RareTerms))
     }
 
     fn take_bucket_order(&mut self) -> Result<Vec<BucketOrder>> {
@@ -184,7 +184,7 @@ impl AggregationReader<'_, '_> {
 
     pub(super) fn read_histogram(&mut self) -> Result<ParsedAggregation> {
         let histogram = HistogramAggregation {
-            source: self.take_source()?,
+            source: self.take_scripted_source()?,
             interval: self.take_numeric_interval()?,
             offset: self.object.take_value("offset", Node::read_float)?.unwrap_or(0.0),
             min_doc_count: self.object.take_integer("min_doc_count")?.unwrap_or(0),

@@ -47,14 +47,14 @@ impl AggregationReader<'_, '_> {
     pub(super) fn read_percentiles(&mut self) -> Result<ParsedAggregation> {
         let (percents, layout) = self.take_percents()?;
         self.check_sketch_options()?;
-        Ok((AggregationKind::Percentiles { source: self.take_source()?, percents }, layout))
+        Ok((AggregationKind::Percentiles { source: self.take_scripted_source()?, percents }, layout))
     }
 
     pub(super) fn read_percentile_ranks(&mut self) -> Result<ParsedAggregation> {
         let values = self.object.require_node("values")?.read_list(Node::read_float)?;
         let (values, layout) = self.take_percentile_layout(values)?;
         self.check_sketch_options()?;
-        Ok((AggregationKind::PercentileRanks { source: self.take_source()?, values }, layout))
+        Ok((AggregationKind::PercentileRanks { source: self.take_scripted_source()?, values }, layout))
     }
 
     /// There is one sketch, with a fixed error that docs/search.md states, so these options are only checked.

@@ -1,5 +1,6 @@
 //! The aggregation tree. Parsing yields two parallel trees: the request, and the format of its response.
 
+mod analysis;
 mod buckets;
 mod metrics;
 mod pipelines;
@@ -7,9 +8,10 @@ mod ranges;
 mod script;
 
 use dunlin_core::Result;
-use dunlin_query::{Aggregation, AggregationKind, RangeType, ValueSource};
+use dunlin_query::{Aggregation, AggregationKind, Metric, RangeType, ValueSource, ValueTransform};
 
 pub(crate) use self::ranges::NamedRange;
+use self::script::Script;
 use crate::hit_options::HitOptions;
 use crate::json::{JsonWriter, Node, ObjectReader};
 use crate::literal::DateOptions;
@@ -38,6 +40,7 @@ pub(crate) enum Layout {
         shows_count_error: bool,
     },
     RareTerms,
+    Categories,
     MultiTerms {
         shows_count_error: bool,
         sources: Vec<ValueFormat>,
@@ -173,6 +176,9 @@ fn read_body(
             "terms" => reader.read_terms(),
             "multi_terms" => reader.read_multi_terms(),
             "rare_terms" => reader.read_rare_terms(),
+            "significant_terms" => reader.read_significant_terms(),
+            "categorize_text" => reader.read_categorize_text(),
+            "auto_date_histogram" => reader.read_auto_date_histogram(),
             "date_histogram" => reader.read_date_histogram(),
             "histogram" => reader.read_histogram(),
             "filters" => reader.read_filters(),
@@ -189,7 +195,12 @@ fn read_body(
             "rate" => reader.read_rate(),
             _ => match reader.take_metric(type_name)? {
                 Some((metric, layout)) => {
-                    Ok((AggregationKind::Metric { source: reader.take_source()?, metric }, layout))
+                    let source = if metric == Metric::ValueCount {
+                        reader.take_source()?
+                    } else {
+                        reader.take_scripted_source()?
+                    };
+                    Ok((AggregationKind::Metric { source, metric }, layout))
                 }
                 None => reader.read_pipeline(type_name),
             },
@@ -229,6 +240,19 @@ impl<'a, 'json> AggregationReader<'a, 'json> {
             let literal = self.dates.read_literal(node)?;
             if literal.time_range.is_some() { Ok(literal) } else { self.parser.dates.read_literal(node) }
         })?;
-        Ok(ValueSource { field, missing })
+        Ok(ValueSource { field, missing, transform: None })
+    }
+
+    /// As [`Self::take_source`] for numbers, with a `script` on `_value`.
+    fn take_scripted_source(&mut self) -> Result<ValueSource> {
+        if !self.object.has_key("field") {
+            return self.take_source();
+        }
+        let script =
+            self.object.take_node("script").filter(|node| node.is_object() || node.read_text() != Ok(""));
+        let parse_script = |node| Script::read_from(node)?.parse_expression(&["_value".to_owned()]);
+        let transform =
+            script.map(parse_script).transpose()?.map(|script| ValueTransform::Script(script.into()));
+        Ok(ValueSource { transform, ..self.take_source()? })
     }
 }

@@ -1,4 +1,4 @@
-//! The scripts of pipeline aggregations: arithmetic on variables, and one call of `MovingFunctions`.
+//! The scripts of aggregations: arithmetic on variables, and one call of `MovingFunctions`.
 //!
 //! Invariant: an expression has at most `MAX_OPERAND_COUNT` operands, which bounds the depth of its tree.
 
@@ -32,6 +32,8 @@ pub(super) struct Script<'a> {
     rest: &'a str,
     constants: Vec<(&'a str, Node<'a>)>,
     operand_count: usize,
+    /// False for the language `expression`, which has only doubles.
+    has_integers: bool,
 }
 
 /// An expression, and whether Painless would type it as an integer.
@@ -39,10 +41,12 @@ type TypedExpression = (Expression, bool);
 
 impl<'a> Script<'a> {
     pub fn read_from(script: Node<'a>) -> Result<Self> {
+        let mut has_integers = true;
         let (node, constants) = if script.is_object() {
             script.read_object_with(|object| {
                 object.refuse_enabled(&["id"])?;
-                object.take_choice("lang", &[("painless", ()), ("expression", ())])?;
+                has_integers =
+                    object.take_choice("lang", &[("painless", true), ("expression", false)])?.unwrap_or(true);
                 let source = object.take_node("inline").map_or_else(|| object.require_node("source"), Ok)?;
                 Ok((source, object.take_value("params", Node::read_members)?.unwrap_or_default()))
             })?
@@ -50,7 +54,13 @@ impl<'a> Script<'a> {
             (script, Vec::new())
         };
         let source = node.read_text()?.trim().trim_end_matches(';');
-        Ok(Self { node, rest: source.strip_prefix("return ").unwrap_or(source), constants, operand_count: 0 })
+        Ok(Self {
+            node,
+            rest: source.strip_prefix("return ").unwrap_or(source),
+            constants,
+            operand_count: 0,
+            has_integers,
+        })
     }
 
     pub fn parse_moving_function(self) -> Result<MovingFunction> {
@@ -82,7 +92,7 @@ impl<'a> Script<'a> {
         })
     }
 
-    /// `variables` are the names of `buckets_path`.
+    /// `variables` are the names of `buckets_path`, or `_value`.
     pub fn parse_expression(mut self, variables: &[String]) -> Result<Expression> {
         let (expression, _) = self.read_conditional(variables)?;
         if self.rest.trim().is_empty() { Ok(expression) } else { Err(self.create_syntax_error()) }
@@ -90,7 +100,7 @@ impl<'a> Script<'a> {
 
     fn create_syntax_error(&self) -> Error {
         self.node.create_unsupported_error(format_args!(
-            "[{:.40}] in a [script], which may only have numbers, variables of [buckets_path] or [params], and operators,",
+            "[{:.40}] in a [script], which may only have numbers, [_value] of a [field], variables of [buckets_path] or [params], and operators,",
             self.rest.trim()
         ))
     }
@@ -123,14 +133,27 @@ impl<'a> Script<'a> {
             self.take_symbol(symbol);
             let right = self.read_binary(variables, precedence)?;
             let is_integer = left.1 && right.1;
-            if is_integer && operator == BinaryOperator::Divide {
-                return Err(self.node.create_unsupported_error(
-                    "the division of two integers in a [script] (write 1.0 for 1)",
-                ));
-            }
-            left = (combine_operands(operator, left.0, right.0), is_integer);
+            left = match (combine_operands(operator, left.0, right.0), is_integer) {
+                (quotient, true) if operator == BinaryOperator::Divide => {
+                    (self.truncate_quotient(quotient)?, true)
+                }
+                expression => expression,
+            };
         }
         Ok(left)
+    }
+
+    /// Painless rounds the quotient of two integers toward zero. A variable is never an integer.
+    fn truncate_quotient(&self, quotient: Expression) -> Result<Expression> {
+        match quotient {
+            Expression::Constant(value) if value.is_finite() => Ok(Expression::Constant(value.trunc())),
+            Expression::Constant(_) => {
+                Err(self.node.create_invalid_error("the [script] divides an integer by zero"))
+            }
+            _ => Err(self.node.create_unsupported_error(
+                "the division of two integers that depend on a condition in a [script] (write 1.0 for 1)",
+            )),
+        }
     }
 
     fn read_operand(&mut self, variables: &[String]) -> Result<TypedExpression> {
@@ -169,7 +192,7 @@ impl<'a> Script<'a> {
                 .trim_end_matches(['d', 'f', 'L', 'l'])
                 .parse()
                 .map_err(|_| self.create_syntax_error())?;
-            (Expression::Constant(value), !digits.contains(['.', 'e', 'E', 'd', 'f']))
+            (Expression::Constant(value), self.has_integers && !digits.contains(['.', 'e', 'E', 'd', 'f']))
         };
         self.rest = rest;
         Ok(operand)
@@ -177,5 +200,7 @@ impl<'a> Script<'a> {
 }
 
 fn combine_operands(operator: BinaryOperator, left: Expression, right: Expression) -> Expression {
-    Expression::Binary(operator, Box::new(left), Box::new(right))
+    let is_constant = matches!((&left, &right), (Expression::Constant(_), Expression::Constant(_)));
+    let expression = Expression::Binary(operator, Box::new(left), Box::new(right));
+    if is_constant { Expression::Constant(expression.evaluate(&[])) } else { expression }
 }

@@ -37,6 +37,8 @@ pub(crate) enum QueryOrigin {
 pub(crate) struct QueryParser {
     pub dates: DateOptions,
     pub origin: QueryOrigin,
+    /// Kibana sends `null` for a clause that does not apply. In a deletion or an alias, it could widen the query by mistake.
+    pub skips_null_clauses: bool,
     clause_count: Cell<usize>,
 }
 
@@ -52,7 +54,12 @@ pub(crate) fn check_depth(depth: usize) -> Result<()> {
 
 impl QueryParser {
     pub fn new(now: Timestamp) -> Self {
-        Self { dates: DateOptions::new(now), origin: QueryOrigin::Request, clause_count: Cell::new(0) }
+        Self {
+            dates: DateOptions::new(now),
+            origin: QueryOrigin::Request,
+            skips_null_clauses: false,
+            clause_count: Cell::new(0),
+        }
     }
 
     pub fn count_clauses(&self, count: usize) -> Result<()> {
@@ -109,9 +116,11 @@ impl QueryParser {
     }
 
     fn take_clauses(&self, object: &mut ObjectReader, key: &str, depth: usize) -> Result<Vec<Query>> {
-        let clauses =
-            object.take_value(key, |node| node.read_list(|clause| self.read_query(clause, depth + 1)))?;
-        Ok(clauses.unwrap_or_default())
+        let clauses = object.take_node(key).into_iter().flat_map(Node::iterate_elements);
+        clauses
+            .filter(|clause| !(self.skips_null_clauses && clause.is_null()))
+            .map(|clause| self.read_query(clause, depth + 1))
+            .collect()
     }
 
     fn read_bool(&self, object: &mut ObjectReader, depth: usize) -> Result<Query> {

@@ -2,7 +2,10 @@
 
 use dunlin_core::{Result, convert_to_milliseconds};
 use dunlin_date::DateFormat;
-use dunlin_query::{AggregationResult, Bucket, BucketKey, CompositeSource, CursorKey, Value};
+use dunlin_query::{
+    AggregationResult, Bucket, BucketDetails, BucketKey, CompositeSource, CursorKey, Value,
+    list_category_words,
+};
 use dunlin_schema::FieldType;
 
 use super::hits::write_value;
@@ -43,8 +46,8 @@ impl ResponseWriter<'_> {
             }
             match result {
                 AggregationResult::SingleBucket(bucket) => self.write_bucket_content(format, bucket)?,
-                AggregationResult::Buckets { buckets, other_doc_count } => {
-                    self.write_buckets(format, buckets, *other_doc_count)?
+                AggregationResult::Buckets { buckets, other_doc_count, details } => {
+                    self.write_buckets(format, buckets, *other_doc_count, details.as_deref())?
                 }
                 _ => self.write_metric(format, result, formats)?,
             }
@@ -68,7 +71,16 @@ impl ResponseWriter<'_> {
         format: &AggregationFormat,
         buckets: &[Bucket],
         other_doc_count: u64,
+        details: Option<&BucketDetails>,
     ) -> Result<()> {
+        let mut scores = [].iter();
+        if let Some(BucketDetails::Significance { foreground_count, background_count, scores: all_scores }) =
+            details
+        {
+            self.json.write_key("doc_count").write_integer(*foreground_count);
+            self.json.write_key("bg_count").write_integer(*background_count);
+            scores = all_scores.iter();
+        }
         let is_keyed = match &format.layout {
             Layout::Histogram { is_keyed }
             | Layout::Ranges { is_keyed, .. }
@@ -109,6 +121,11 @@ impl ResponseWriter<'_> {
                 (Layout::MultiTerms { sources, .. }, BucketKey::Composite(values)) => {
                     self.write_multi_terms_key(sources, values)
                 }
+                (Layout::Categories, BucketKey::Value(Value::String(category))) => {
+                    let words = Vec::from_iter(list_category_words(category));
+                    self.json.write_key("key").write_string(&words.join(" "));
+                    self.json.write_key("regex").write_string(category);
+                }
                 (layout, BucketKey::Value(value)) => {
                     let is_text_first = matches!(layout, Layout::Histogram { .. });
                     if is_formatted && is_text_first {
@@ -128,10 +145,17 @@ impl ResponseWriter<'_> {
                 }
                 _ => return Err(create_mismatch_error(&format.name)),
             }
+            if let Some(&(score, background_count)) = scores.next() {
+                self.json.write_key("score").write_double(score);
+                self.json.write_key("bg_count").write_integer(background_count);
+            }
             self.write_bucket_content(format, bucket)?;
             self.json.write_raw("}");
         }
         self.json.write_raw(if is_keyed { "}" } else { "]" });
+        if let Some(BucketDetails::Interval(interval)) = details {
+            self.json.write_key("interval").write_string(interval);
+        }
         Ok(())
     }
 
@@ -282,7 +306,10 @@ fn get_typed_name<'a>(
     field_type: Option<FieldType>,
 ) -> &'a str {
     match (format.type_name.as_str(), result) {
-        (type_name @ ("terms" | "rare_terms"), AggregationResult::Buckets { buckets, .. }) => {
+        (
+            type_name @ ("terms" | "rare_terms" | "significant_terms"),
+            AggregationResult::Buckets { buckets, .. },
+        ) => {
             let has_key = |test: fn(&Value) -> bool| {
                 buckets.iter().any(|bucket| matches!(&bucket.key, BucketKey::Value(value) if test(value)))
             };
@@ -302,6 +329,8 @@ fn get_typed_name<'a>(
             };
             match (type_name, terms_name) {
                 ("terms", _) => terms_name,
+                ("significant_terms", "lterms") => "siglterms",
+                ("significant_terms", _) => "sigsterms",
                 (_, "lterms") => "lrareterms",
                 _ => "srareterms",
             }

@@ -16,7 +16,7 @@ use dunlin_schema::{FieldMapping, FieldType};
 
 use self::hits::HitList;
 use crate::json::JsonWriter;
-use crate::search::ParsedSearch;
+use crate::search::{ParsedSearch, Termination};
 use crate::value_format::ValueFormat;
 
 const MAX_RESPONSE_BYTES: usize = 512 << 20;
@@ -86,11 +86,18 @@ pub fn write_search_response(
 pub fn write_count_response(output: &mut Vec<u8>, response: &SearchResponse) {
     let mut json = JsonWriter { output };
     json.write_raw(r#"{"count":"#).write_integer(response.result.total.map_or(0, |total| total.value));
+    if has_uncounted_matches(response) {
+        json.write_raw(r#","terminated_early":true"#);
+    }
     if response.timed_out {
         json.write_raw(r#","timed_out":true"#);
     }
     write_shards(&mut json, response, false);
     json.write_raw("}");
+}
+
+fn has_uncounted_matches(response: &SearchResponse) -> bool {
+    response.result.total.is_some_and(|total| total.is_lower_bound)
 }
 
 fn write_shards(json: &mut JsonWriter, response: &SearchResponse, is_preliminary: bool) {
@@ -166,7 +173,12 @@ struct ResponseWriter<'a> {
 impl ResponseWriter<'_> {
     fn write_response(&mut self, metadata: ResponseMetadata) -> Result<()> {
         let result = &self.response.result;
-        let hits = HitList { total: result.total, max_score: result.max_score, hits: &result.hits };
+        let hides_total = self.search.termination == Termination::AtCountLimit { hides_total: true };
+        let hits = HitList {
+            total: result.total.filter(|_| !hides_total),
+            max_score: result.max_score,
+            hits: &result.hits,
+        };
         if !metadata.omits_start {
             self.json.write_raw("{");
             for (key, id) in [("_scroll_id", metadata.scroll_id), ("pit_id", metadata.point_in_time_id)] {
@@ -176,6 +188,11 @@ impl ResponseWriter<'_> {
             }
             self.json.write_key("took").write_integer(metadata.took_milliseconds);
             self.json.write_key("timed_out").write_boolean(self.response.timed_out);
+            if self.search.termination != Termination::Unrequested {
+                let is_early =
+                    self.search.termination != Termination::Never && has_uncounted_matches(self.response);
+                self.json.write_key("terminated_early").write_boolean(is_early);
+            }
             write_shards(&mut self.json, self.response, metadata.is_preliminary);
             self.write_hits_start(&hits);
         }

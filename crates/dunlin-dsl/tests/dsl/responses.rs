@@ -161,6 +161,7 @@ fn writes_aggregations() {
     let build_buckets = |key, children| AggregationResult::Buckets {
         buckets: vec![Bucket { key, doc_count: 2, children }],
         other_doc_count: 5,
+        details: None,
     };
     let metric = |value| AggregationResult::Metric { value, is_date: false };
     for (aggregation, result, expected) in [

@@ -316,7 +316,16 @@ impl<'a> ValueColumn<'a> {
                 value_count => (value_count, false),
             },
         };
-        Self { stored, conversion, code_count, postings: None, has_key_codes, texts: None, templates: None }
+        let column = Self {
+            stored,
+            conversion,
+            code_count,
+            postings: None,
+            has_key_codes,
+            texts: None,
+            templates: None,
+        };
+        if conversion.yields_categories() { column.with_template_codes() } else { column }
     }
 
     /// For a caller that reads only the category of each value: texts with one template then share a code, which is read

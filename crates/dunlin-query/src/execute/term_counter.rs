@@ -48,6 +48,8 @@ impl<'a> TermCounter<'a> {
         (matches!(column.stored, StoredColumn::Strings(_))
             || self.metric_count == 0 && has_only_integers(column))
             && !column.may_be_multi_valued()
+            // A run of terms is in the order of the stored strings.
+            && !matches!(column.conversion, Conversion::Transformed(..))
     }
 
     pub fn get_memory_size(&self) -> usize {

@@ -3,6 +3,7 @@
 
 pub(crate) mod path;
 pub(crate) mod pipeline;
+mod surveyed;
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
@@ -216,6 +217,12 @@ impl Finalizer<'_> {
                 PartialAggregation::Table(partial) => partial.finalize_table(table)?,
                 _ => table::partial::PartialTable::default().finalize_table(table)?,
             },
+            AggregationKind::AutoDateHistogram(histogram) => {
+                self.finalize_auto_histogram(aggregation, histogram, &partial.list_buckets(), parent)?
+            }
+            AggregationKind::SignificantTerms(significance) => {
+                self.finalize_significant_terms(aggregation, significance, &partial.list_buckets(), parent)?
+            }
             AggregationKind::PercentileRanks { values, .. } => {
                 let values = match partial {
                     PartialAggregation::Ranks(counts) => counts.compute_ranks(values),
@@ -340,7 +347,7 @@ impl Finalizer<'_> {
         let buckets = candidates.iter().map(|candidate| self.finalize_bucket(aggregation, candidate, parent));
         let mut buckets = buckets.collect::<Result<_>>()?;
         pipeline::apply_parent_pipelines(&aggregation.children, &mut buckets)?;
-        Ok(AggregationResult::Buckets { buckets, other_doc_count })
+        Ok(AggregationResult::Buckets { buckets, other_doc_count, details: None })
     }
 
     /// The first `size` candidates in `order`, then by key. A bucket without a value comes last.

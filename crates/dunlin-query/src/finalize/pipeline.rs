@@ -8,8 +8,8 @@ use super::convert_stats;
 use super::path::{PathTarget, ResolvedPath, follow_steps};
 use crate::partial::PartialStats;
 use crate::{
-    Aggregation, AggregationKind, AggregationResult, BinaryOperator, Bucket, Expression, GapPolicy, Metric,
-    MovingFunction, Pipeline, PipelineKind, SortOrder,
+    Aggregation, AggregationKind, AggregationResult, Bucket, GapPolicy, Metric, MovingFunction, Pipeline,
+    PipelineKind, SortOrder,
 };
 
 impl Pipeline {
@@ -142,12 +142,12 @@ pub(crate) fn apply_parent_pipelines(children: &[Aggregation], buckets: &mut Vec
                 for bucket in buckets.iter_mut() {
                     let variables = read_variables(bucket);
                     if !variables.iter().any(|variable| variable.is_nan()) {
-                        bucket.children[index] = create_metric(evaluate_expression(expression, &variables));
+                        bucket.children[index] = create_metric(expression.evaluate(&variables));
                     }
                 }
             }
             PipelineKind::BucketSelector(expression) => {
-                buckets.retain(|bucket| evaluate_expression(expression, &read_variables(bucket)) != 0.0);
+                buckets.retain(|bucket| expression.evaluate(&read_variables(bucket)) != 0.0);
             }
             PipelineKind::BucketSort { orders, from, size } => {
                 sort_buckets(buckets, &paths, orders, read_variables);
@@ -254,33 +254,4 @@ fn evaluate_moving_function(function: MovingFunction, values: &[f64]) -> f64 {
             .map(|state| state.0),
     };
     result.unwrap_or(f64::NAN)
-}
-
-fn evaluate_expression(expression: &Expression, variables: &[f64]) -> f64 {
-    let evaluate_operand = |operand| evaluate_expression(operand, variables);
-    match expression {
-        Expression::Constant(value) => *value,
-        Expression::Variable(index) => variables.get(*index as usize).copied().unwrap_or(f64::NAN),
-        Expression::Conditional(operands) => {
-            evaluate_operand(&operands[if evaluate_operand(&operands[0]) != 0.0 { 1 } else { 2 }])
-        }
-        Expression::Binary(operator, left, right) => {
-            let (left, right) = (evaluate_operand(left), evaluate_operand(right));
-            match operator {
-                BinaryOperator::Add => left + right,
-                BinaryOperator::Subtract => left - right,
-                BinaryOperator::Multiply => left * right,
-                BinaryOperator::Divide => left / right,
-                BinaryOperator::Remainder => left % right,
-                BinaryOperator::Less => f64::from(left < right),
-                BinaryOperator::LessOrEqual => f64::from(left <= right),
-                BinaryOperator::Greater => f64::from(left > right),
-                BinaryOperator::GreaterOrEqual => f64::from(left >= right),
-                BinaryOperator::Equal => f64::from(left == right),
-                BinaryOperator::NotEqual => f64::from(left != right),
-                BinaryOperator::And => f64::from(left != 0.0 && right != 0.0),
-                BinaryOperator::Or => f64::from(left != 0.0 || right != 0.0),
-            }
-        }
-    }
 }

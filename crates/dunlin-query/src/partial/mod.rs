@@ -237,7 +237,7 @@ impl TopHits {
 }
 
 /// Returns the change in heap size. Only top hits and composites need their entry in `aggregations`.
-fn merge_lists(
+pub(crate) fn merge_lists(
     partials: &mut Vec<PartialAggregation>,
     others: &[PartialAggregation],
     aggregations: &[Aggregation],

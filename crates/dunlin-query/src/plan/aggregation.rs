@@ -433,7 +433,7 @@ impl Compiler<'_> {
     }
 
     fn compile_source(&mut self, source: &ValueSource, usage: Usage) -> Result<(ValueField, Option<Value>)> {
-        let field = self.resolve_values(&source.field, usage)?;
+        let mut field = self.resolve_values(&source.field, usage)?;
         // Unlike a sort, an aggregation also reads a JSON number in the field's date format.
         let quoted = source.missing.clone().map(|literal| Literal { is_string: true, ..literal });
         let literal = if field.get_conversion().has_date_format() { &quoted } else { &source.missing };
@@ -441,6 +441,12 @@ impl Compiler<'_> {
             None => literal.as_ref().map(|literal| field.read_missing_value(literal)).transpose()?,
             date => date,
         };
+        if let Some(transform) = &source.transform {
+            for (_, conversion) in &mut field.parts {
+                *conversion =
+                    Conversion::Transformed(conversion.exclude_overflows().clone().into(), transform.clone());
+            }
+        }
         Ok((field, missing))
     }
 
@@ -545,15 +551,12 @@ impl Compiler<'_> {
             AggregationKind::DateHistogram(histogram) => {
                 histogram.read_extended_bounds()?;
                 histogram.read_hard_bounds()?;
-                let rounding = histogram.rounding.compile()?;
-                match self.compile_source(&histogram.source, Usage::Dates)? {
-                    (field, _) if field.is_timestamp() => Operation::TimeHistogram(rounding),
-                    (field, missing) => {
-                        let transform = KeyTransform::DateHistogram { rounding, has_date_keys: false };
-                        Operation::Keys(KeySource { field, missing, transform })
-                    }
-                }
+                self.compile_date_histogram(&histogram.source, &histogram.rounding)?
             }
+            AggregationKind::AutoDateHistogram(histogram) => {
+                self.compile_date_histogram(&histogram.source, &histogram.get_rounding())?
+            }
+            AggregationKind::SignificantTerms(significance) => self.compile_terms(&significance.terms)?,
             AggregationKind::Histogram(HistogramAggregation { source, interval, offset, .. }) => {
                 let (field, missing) = self.compile_source(source, Usage::Numbers)?;
                 let transform = KeyTransform::Histogram { interval: *interval, offset: *offset, scale: 1.0 };
@@ -575,6 +578,17 @@ impl Compiler<'_> {
                     .collect::<Result<_>>()?,
             ),
             AggregationKind::Composite(request) => self.compile_composite(request)?,
+        })
+    }
+
+    fn compile_date_histogram(&mut self, source: &ValueSource, rounding: &DateRounding) -> Result<Operation> {
+        let rounding = rounding.compile()?;
+        Ok(match self.compile_source(source, Usage::Dates)? {
+            (field, _) if field.is_timestamp() => Operation::TimeHistogram(rounding),
+            (field, missing) => {
+                let transform = KeyTransform::DateHistogram { rounding, has_date_keys: false };
+                Operation::Keys(KeySource { field, missing, transform })
+            }
         })
     }
 

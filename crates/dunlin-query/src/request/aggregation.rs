@@ -5,7 +5,9 @@ pub use dunlin_date::{CalendarUnit, Interval};
 use serde::{Deserialize, Serialize};
 
 use super::term_listing::ListedKeys;
-use super::{Literal, Query, SortField, SortOrder};
+use super::{
+    AutoDateHistogramAggregation, Literal, Query, SignificantTermsAggregation, SortField, SortOrder,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Aggregation {
@@ -20,6 +22,22 @@ pub struct ValueSource {
     pub field: String,
     /// The value of rows that have none.
     pub missing: Option<Literal>,
+    /// Applies to each stored value, but not to `missing`.
+    pub transform: Option<ValueTransform>,
+}
+
+impl ValueSource {
+    pub fn new(field: impl Into<String>) -> Self {
+        Self { field: field.into(), missing: None, transform: None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ValueTransform {
+    /// Only for numbers. Its one variable is the value. A result that is not finite is no value.
+    Script(Box<Expression>),
+    /// Only for `terms`. As `CATEGORIZE` of a piped query.
+    Category,
 }
 
 /// Each variant names its [`AggregationResult`](crate::AggregationResult).
@@ -85,6 +103,10 @@ pub enum AggregationKind {
     Pipeline(Pipeline),
     /// Only at the top level. See [`crate::table::TableOutput`].
     Table(Box<crate::table::TableAggregation>),
+    /// `Buckets` with `BucketDetails::Significance`, by descending score.
+    SignificantTerms(Box<SignificantTermsAggregation>),
+    /// `Buckets` with `Date` keys and `BucketDetails::Interval`.
+    AutoDateHistogram(AutoDateHistogramAggregation),
 }
 
 impl AggregationKind {
@@ -329,7 +351,7 @@ pub enum MovingFunction {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Expression {
     Constant(f64),
-    /// An index into [`Pipeline::paths`].
+    /// An index into [`Pipeline::paths`], or 0 in a [`ValueTransform`].
     Variable(u32),
     Binary(BinaryOperator, Box<Expression>, Box<Expression>),
     /// The condition, the value if it is not 0, and the value if it is.

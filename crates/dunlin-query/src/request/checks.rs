@@ -73,6 +73,7 @@ impl SearchRequest {
         self.post_filter.iter().chain([&self.query]).for_each(&mut *visit);
         visit_aggregations(&self.aggregations, &mut |kind| match kind {
             AggregationKind::Filter(query) => visit(query),
+            AggregationKind::SignificantTerms(significance) => visit(&significance.background_filter),
             AggregationKind::Filters { filters, .. } => filters.iter().for_each(&mut *visit),
             _ => {}
         });
@@ -86,7 +87,9 @@ impl SearchRequest {
             AggregationKind::Terms(terms) => {
                 names.extend(terms.extra_sources.iter().chain([&terms.source]).map(|source| &source.field))
             }
+            AggregationKind::SignificantTerms(significance) => names.push(&significance.terms.source.field),
             AggregationKind::DateHistogram(DateHistogramAggregation { source, .. })
+            | AggregationKind::AutoDateHistogram(AutoDateHistogramAggregation { source, .. })
             | AggregationKind::Histogram(HistogramAggregation { source, .. })
             | AggregationKind::Range { source, .. }
             | AggregationKind::Missing(source)
@@ -151,7 +154,10 @@ impl SearchRequest {
     }
 }
 
-fn visit_aggregations<'a>(aggregations: &'a [Aggregation], visit: &mut impl FnMut(&'a AggregationKind)) {
+pub(super) fn visit_aggregations<'a>(
+    aggregations: &'a [Aggregation],
+    visit: &mut impl FnMut(&'a AggregationKind),
+) {
     for aggregation in aggregations {
         visit(&aggregation.kind);
         visit_aggregations(&aggregation.children, visit);
@@ -238,7 +244,14 @@ impl AggregationKind {
 
     pub(crate) fn has_many_buckets(&self) -> bool {
         self.is_histogram()
-            || matches!(self, Self::Terms(_) | Self::Range { .. } | Self::Filters { .. } | Self::Composite(_))
+            || matches!(
+                self,
+                Self::Terms(_)
+                    | Self::SignificantTerms(_)
+                    | Self::Range { .. }
+                    | Self::Filters { .. }
+                    | Self::Composite(_)
+            )
     }
 
     pub(crate) fn has_single_bucket(&self) -> bool {
@@ -262,7 +275,7 @@ impl AggregationKind {
     }
 
     fn is_histogram(&self) -> bool {
-        matches!(self, Self::DateHistogram(_) | Self::Histogram(_))
+        matches!(self, Self::DateHistogram(_) | Self::AutoDateHistogram(_) | Self::Histogram(_))
     }
 }
 
@@ -501,6 +514,24 @@ impl Validator {
             AggregationKind::DateHistogram(histogram) => {
                 histogram.rounding.compile()?;
                 check_order(&histogram.order, children)
+            }
+            AggregationKind::AutoDateHistogram(histogram) => {
+                require!(
+                    (1..=MAX_AUTO_BUCKET_COUNT).contains(&(histogram.max_bucket_count as usize)),
+                    InvalidArgument,
+                    "[buckets] must be from 1 to {MAX_AUTO_BUCKET_COUNT}"
+                );
+                histogram.get_rounding().compile().map(drop)
+            }
+            AggregationKind::SignificantTerms(significance) => {
+                self.check_query(&significance.background_filter, depth)?;
+                let kind = AggregationKind::Terms(significance.terms.clone());
+                self.check_aggregation(
+                    &Aggregation { name: String::new(), kind, children: Vec::new() },
+                    parent,
+                    None,
+                    depth,
+                )
             }
             AggregationKind::Histogram(histogram) => {
                 check_interval(histogram.interval)?;

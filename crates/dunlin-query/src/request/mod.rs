@@ -6,6 +6,7 @@ mod clause_list;
 mod display;
 pub(crate) mod nested_terms;
 mod query;
+mod survey;
 mod term_listing;
 mod terms_passes;
 mod weight;
@@ -17,6 +18,7 @@ pub use checks::MAX_TERM_COUNT;
 pub use clause_list::*;
 pub use query::*;
 use serde::{Deserialize, Serialize};
+pub use survey::*;
 pub use terms_passes::TermsPasses;
 
 use crate::{ScoringStatistics, TypeConflict, Value};

@@ -68,6 +68,8 @@ fn weigh_aggregations(aggregations: &[Aggregation]) -> usize {
             AggregationKind::Filter(query) => weigh_query(query),
             AggregationKind::Filters { filters, .. } => filters.iter().map(weigh_query).sum(),
             AggregationKind::Table(table) => weigh_scan(&table.scan),
+            // Its background lists every term.
+            AggregationKind::SignificantTerms(_) => dunlin_core::limits::MAX_BUCKETS / ITEMS_PER_CLAUSE,
             AggregationKind::Range { ranges, .. } => ranges.len(),
             AggregationKind::Terms(terms) if terms.max_doc_count.is_none() => {
                 terms.extra_sources.len() + terms.size as usize / ITEMS_PER_CLAUSE

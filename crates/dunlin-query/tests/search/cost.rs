@@ -21,7 +21,7 @@ fn terms_of_many_distinct_values_are_estimated_to_cost_more() {
         Segment::build(1, &Mapping::default(), documents.iter().collect(), limits);
     let reader = Arc::new(reader);
     let estimate_cost = |field: &str, reader: Option<_>| {
-        let source = ValueSource { field: field.to_owned(), missing: None };
+        let source = ValueSource::new(field);
         let terms = TermsAggregation::new(source);
         let aggregation = Aggregation {
             name: "terms".to_owned(),

@@ -11,6 +11,7 @@ impl RequestGenerator<'_> {
     fn generate_source(&mut self, fields: &[&str]) -> ValueSource {
         let field = self.pick(fields);
         ValueSource {
+            transform: None,
             field: field.to_owned(),
             missing: self.generate_option(25, |this| this.generate_literal(field)),
         }

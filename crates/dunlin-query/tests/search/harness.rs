@@ -299,7 +299,7 @@ pub fn create_date(timestamp: i64) -> Literal {
 }
 
 pub fn create_source(field: &str) -> ValueSource {
-    ValueSource { field: field.to_owned(), missing: None }
+    ValueSource::new(field)
 }
 
 pub fn create_aggregation(name: &str, kind: AggregationKind, children: Vec<Aggregation>) -> Aggregation {

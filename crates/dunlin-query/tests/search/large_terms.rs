@@ -50,7 +50,7 @@ type BucketSummary = (Value, u64, Option<f64>);
 
 /// Returns the buckets and the count of the other keys.
 fn summarize_buckets(result: &SearchResult) -> (Vec<BucketSummary>, u64) {
-    let AggregationResult::Buckets { buckets, other_doc_count } = &result.aggregations[0] else {
+    let AggregationResult::Buckets { buckets, other_doc_count, .. } = &result.aggregations[0] else {
         panic!("expected buckets, found {result:?}");
     };
     let summarize_bucket = |bucket: &Bucket| match (&bucket.key, &bucket.children[..]) {

@@ -310,7 +310,7 @@ impl<'a> Oracle<'a> {
             AggregationKind::Filter(_) | AggregationKind::Missing(_) => {
                 AggregationResult::SingleBucket(buckets.remove(0))
             }
-            _ => AggregationResult::Buckets { buckets, other_doc_count },
+            _ => AggregationResult::Buckets { buckets, other_doc_count, details: None },
         }
     }
 

@@ -1,9 +1,12 @@
 //! Groupings that read one row for each template or class, compared with the same stages on every document.
 
+use std::collections::BTreeMap;
+
 use dunlin_core::find_millisecond_start;
 use dunlin_query::table::*;
 use dunlin_query::{
-    AggregationKind, AggregationResult, BinaryOperator, Interval, SearchRequest, SortOrder, Value,
+    AggregationKind, AggregationResult, BinaryOperator, BucketKey, Interval, SearchRequest, SortOrder,
+    TermsAggregation, Value, ValueSource, ValueTransform,
 };
 use dunlin_schema::Mapping;
 use dunlin_segment::GroupLimits;
@@ -156,6 +159,40 @@ fn groups_of_representative_rows_equal_groups_of_all_rows() {
                 [AggregationResult::Table(expected)],
                 "seed {seed}: {all_stages:?}"
             );
+        }
+    }
+}
+
+#[test]
+fn terms_of_template_categories_equal_categories_of_all_rows() {
+    for seed in 0..12 {
+        let rng = &mut Rng::with_seed(seed);
+        let mut documents = generate_documents(rng);
+        // Unlike `CATEGORIZE`, an aggregation reads each of several values.
+        documents.retain(|document| document.fields.get("message").is_none_or(|values| values.len() == 1));
+        let segments = build_segments(rng, &documents);
+        let count = Aggregate { function: AggregateFunction::Count, input: None, filter: None, output: 11 };
+        let grouping = Grouping { keys: vec![(CATEGORY, 10)], aggregates: vec![count] };
+        let stages = [generate_stages(rng).remove(0), Stage::Aggregate(grouping)];
+        let table = run_stages(create_table(&documents), &stages, &[10, 11]).unwrap();
+        let rows = table.columns[0].1.iter().zip(&table.columns[1].1);
+        let expected = BTreeMap::from_iter(rows.filter_map(|(key, count)| {
+            Some((BucketKey::Value(key.get_single_value()?.clone()), count.get_integer()? as u64))
+        }));
+        let source = ValueSource { transform: Some(ValueTransform::Category), ..ValueSource::new("message") };
+        let kind = AggregationKind::Terms(TermsAggregation { size: 1_000, ..TermsAggregation::new(source) });
+        let aggregations = vec![create_aggregation("patterns", kind, Vec::new())];
+        let request = SearchRequest { size: 0, aggregations, ..SearchRequest::default() };
+        let mapping =
+            dunlin_schema::parse_mapping(br#"{"properties": {"message": {"type": "text"}}}"#).unwrap();
+        for mut access in [Access::Plain, Access::Indexed { builds_eagerly: true }] {
+            let result = run_search(&request, &mapping, &segments, &mut access).unwrap();
+            let AggregationResult::Buckets { buckets, .. } = &result.aggregations[0] else {
+                panic!("{result:?}")
+            };
+            let counts =
+                BTreeMap::from_iter(buckets.iter().map(|bucket| (bucket.key.clone(), bucket.doc_count)));
+            assert_eq!((buckets.len(), &counts), (expected.len(), &expected), "seed {seed}");
         }
     }
 }

@@ -82,6 +82,7 @@ async fn search_small_segments(is_multi_core: bool, config: SearcherConfig) -> (
     let create_terms = |field: &str, children| Aggregation {
         name: field.to_owned(),
         kind: AggregationKind::Terms(TermsAggregation::new(ValueSource {
+            transform: None,
             field: field.to_owned(),
             missing: None,
         })),

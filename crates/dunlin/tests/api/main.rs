@@ -9,6 +9,7 @@ mod harness;
 
 mod administration;
 mod aggregations;
+mod analysis;
 mod catalog_changes;
 mod conversions;
 mod cursors;

@@ -36,22 +36,20 @@ async fn send_encoded(
 
 #[tokio::test]
 async fn passes_the_input_cases() {
-    run_input_cases("input-cases.json", &[]).await;
+    run_input_cases("input-cases.json").await;
 }
 
 #[tokio::test]
 async fn passes_the_second_set_of_input_cases() {
-    run_input_cases("input-cases-2.json", &[]).await;
+    run_input_cases("input-cases-2.json").await;
 }
 
 #[tokio::test]
 async fn passes_the_input_cases_of_grafana() {
-    let expected_failures = ["metric-value-script", "rate-from-interval-variable"];
-    run_input_cases("../checks/input-cases-4.json", &expected_failures).await;
+    run_input_cases("../checks/input-cases-4.json").await;
 }
 
-/// The cases whose ids are in `expected_failures` must fail.
-async fn run_input_cases(file_name: &str, expected_failures: &[&str]) {
+async fn run_input_cases(file_name: &str) {
     let Some(path) = find_shared_path(file_name) else { return };
     let (_cluster, client) = start_cluster(&[]).await;
     let mut failures = Vec::new();
@@ -69,7 +67,6 @@ async fn run_input_cases(file_name: &str, expected_failures: &[&str]) {
                 .map(Value::to_string)
                 .collect::<std::collections::BTreeSet<_>>()
         };
-        let mut case_failures = Vec::new();
         for (key, expected) in case["expected"].as_object().unwrap() {
             let is_match = match key.as_str() {
                 "bulk_statuses" => list_item_statuses(&bulk.json) == *expected,
@@ -83,15 +80,10 @@ async fn run_input_cases(file_name: &str, expected_failures: &[&str]) {
                     })
                 }),
             };
-            case_failures.extend(
+            failures.extend(
                 (!is_match)
                     .then(|| format!("{}: {key} is not {expected}: {} {search}", case["id"], bulk.text)),
             );
-        }
-        if !expected_failures.contains(&case["id"].as_str().unwrap()) {
-            failures.append(&mut case_failures);
-        } else if case_failures.is_empty() {
-            failures.push(format!("{} passes: remove it from expected_failures", case["id"]));
         }
         client.fetch_json("DELETE /logs", "").await;
     }
