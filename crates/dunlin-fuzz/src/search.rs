@@ -34,6 +34,11 @@ fn run_request(
     reader: &SegmentReader,
 ) -> Result<SearchResult> {
     let mut request = request.clone();
+    if request.needs_survey() {
+        let passes = request.create_survey_requests();
+        let results = passes.iter().map(|pass| run_request(pass, mapping, segment, reader));
+        request.apply_survey(results.collect::<Result<_>>()?)?;
+    }
     if request.needs_statistics() {
         let statistics_request = request.create_statistics_request();
         request.statistics = Some(run_request(&statistics_request, mapping, segment, reader)?.statistics);
