@@ -223,7 +223,7 @@ mod tests {
         let isolation = Isolation::new(&Environment::create_seeded(1));
         let create_request = |fields: &[usize]| {
             let create_terms = |number| {
-                let source = ValueSource { field: format!("field_{number}"), missing: None };
+                let source = ValueSource { field: format!("field_{number}"), missing: None, transform: None };
                 let kind = AggregationKind::Terms(TermsAggregation::new(source));
                 Aggregation { name: String::new(), kind, children: Vec::new() }
             };

@@ -33,7 +33,7 @@ impl RootSearch<'_> {
         let bound = self.bind_request(&stored_kinds);
         let mut has_directory_condition = false;
         let derive_condition = |BoundRequest { request, kinds }: &BoundRequest| {
-            if request.needs_statistics() || request.needs_term_listing() {
+            if request.needs_statistics() || request.reads_all_times() {
                 return Ok(KeyCondition::accept_all());
             }
             let limits = &self.ticket.limits;
@@ -58,7 +58,7 @@ impl RootSearch<'_> {
     pub(super) async fn search_by_set(&self, restart_count: u32) -> Result<Resolved<(SearchResponse, u32)>> {
         let RootSearch { node, ticket, indexes, options, .. } = *self;
         let mut start_time =
-            if self.request.needs_term_listing() { TimeRange::ALL } else { self.time_range }.start;
+            if self.request.reads_all_times() { TimeRange::ALL } else { self.time_range }.start;
         let mut set = node.views.open_index_set(indexes, start_time);
         let mut binding = self.bind_set(set.merge_field_kinds())?;
         let mut condition = binding.condition.clone();
@@ -82,7 +82,7 @@ impl RootSearch<'_> {
                 binding = self.bind_set(set.merge_field_kinds())?;
             } else if condition.covers_condition(&binding.condition) {
                 let time_range =
-                    if search.request.needs_term_listing() { TimeRange::ALL } else { search.time_range };
+                    if search.request.reads_all_times() { TimeRange::ALL } else { search.time_range };
                 let SetSelection { snapshot, unfiltered, pair_count } =
                     set.select_segments(&binding.condition, time_range);
                 let may_restart = restart_count < MAX_STALE_RESTART_COUNT
