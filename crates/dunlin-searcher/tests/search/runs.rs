@@ -58,7 +58,7 @@ fn format_user(number: usize) -> String {
 
 /// `kind` 1 is a date histogram, 2 is `terms`, and 3 is both, nested.
 fn create_aggregations(kind: usize) -> Vec<Aggregation> {
-    let create_source = |field: &str| ValueSource { field: field.to_owned(), missing: None };
+    let create_source = |field: &str| ValueSource::new(field);
     let histogram = AggregationKind::DateHistogram(DateHistogramAggregation {
         source: create_source(TIMESTAMP_FIELD),
         rounding: DateRounding {
