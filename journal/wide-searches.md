@@ -24,12 +24,13 @@ With 40,000 indexes at 20 searches a second, 28 to 41% of another key's searches
 2. **A key condition** (`plan/key_condition.rs`). From the compiled plans the root derives alternatives of tests that every matching row
    passes: hashed runs of letters and digits, the presence of a path, and bounds of its numbers. It needs the stored kinds, which come with
    the views, so the root derives it from the cached ones and checks again if the new condition is not covered.
-3. **Buffered rows are tested, not built** (`shard/set_view.rs`). The owner computes the keys of each buffered row once, on the background
-   pool. It builds an index only if those pass, if the buffer deletes a row or would change a first value, or if it is over 256 KiB.
+3. **Buffered rows are tested, not built** (`shard/set_view.rs`). The owner computes the keys of each buffered row once, on the
+   pool, for one shard at a time. It builds an index only if those pass, if the buffer deletes a row or would change a first value, or if it is over 256 KiB.
    Those builds have the tenant's share of the pool and a budget of 4,000 a second per core.
 4. **Key filters of small segments** (`key_filters.rs`). The node that caches a segment of the last hour without a stored filter builds one
    in the background, with 2 bytes per key, and the root keeps it beside its view. The leaves then get only the segments that may match.
 5. **Admission** (`client/wide_admission.rs`). From 512 indexes on, a tenant's searches queue on the receiving node by their index count.
+   From 8,192 on they run as heavy searches, at low priority.
 6. Indexes of a searched set merge segments under 1,024 rows at a factor of 4. Aggregations visit a set in the order of its names, and fill
    the result cache only when they recur.
 
@@ -46,8 +47,10 @@ up to 2. Each figure is one run. They are not the alternating triples that `docs
 | 1 to 5, with token keys only | 22.6, 15.1 | 272, 222 |
 | And number bounds, prefetched filter probes and earlier merges | 15.0, 13.1 | 242, 189 |
 | And the order by name, vector tokenization and the rule for the result cache | 32.1, 19.3 | 237, 169 |
+| And one shard at a time on an owner | 36.7, 17.4 | 203, 142 |
 
-The third step does not slow a trace; the machine's load had risen to 60. A trace visits about 700 segments, nearly all with a stored filter.
+The last two runs had a load of 60, and in the last the cost of ingest alone, which is subtracted, drifted by 16 ms per trace. So these runs
+show neither the gain of a single step nor that a trace meets its 15 ms. A trace visits about 700 segments, nearly all with a stored filter.
 Errors by service visits about 8,800, of which a fifth come from the result cache.
 
 Isolation: 13,000 indexes on one indexer core and one searcher core, dev builds, beside another key's 50 searches a second.
@@ -57,10 +60,23 @@ Isolation: 13,000 indexes on one indexer core and one searcher core, dev builds,
 | Admission, and no builds ahead of wide searches | 19 of 20 fail | 82% fail | 8,459 |
 | 1 to 5 | All answered, p50 264 and 500 ms | None fails, p99 109 ms | 1,302 |
 
+With 40,000 indexes and 40,000 lines/s, three indexers, three searchers, the store and the client shared the 4 cores.
+
+| Build | At 1 a second: p50 of a trace, of errors (ms) | The other key's p99 at 1 and at 20 a second (ms) |
+|---|---|---|
+| Ordinary priority, dev | All answered: 419, 675 | 129, 407 |
+| Ordinary priority, release | All answered: 209, 474 | 80, 345 |
+| Heavy from 8,192 indexes, dev | All answered: 1,001, 1,539 | 83, 123 |
+
+No request of the other key failed. At 20 a second about 85% of the wide searches got 429. Low priority costs them time when cores are busy.
+
 ## What failed, and wrong guesses
 
 - **Admission alone** did not isolate. One admitted search still made the owner build every index, and the next advance made them all stale
   again before the view was complete.
+- **Key jobs on the background pool, for all shards at once.** With 40,000 indexes on one indexer core, no wide search ended. Probably the keys
+  and builds of a shard never fitted between two advances; the jobs also queued behind merges. An owner now works for one shard at a time,
+  in the tenant's share of the foreground pool. That configuration was not run again.
 - **Holding the permit for the whole search** refused 87 of 100 identical searches of 600 cold indexes, which only waited for the store.
   A permit now lapses after 2 s.
 - **Token keys alone** left `status >= 500` without a condition, and a third of such searches is enough to build every index every second.
@@ -80,7 +96,7 @@ Isolation: 13,000 indexes on one indexer core and one searcher core, dev builds,
 
 ## What remains
 
-- Errors by service misses its 50 ms by a factor of about 4. It needs fewer units of work than one per small segment: columns of many small
+- Errors by service misses its 50 ms by a factor of 4 to 5. It needs fewer units of work than one per small segment: columns of many small
   indexes in one in-memory run, with the index as a column.
 - The root, the receiving node and the owners still make a few passes over all indexes, at about 1 µs per index in all. A remote root is
   sent every index's metadata.

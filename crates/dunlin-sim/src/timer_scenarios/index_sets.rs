@@ -48,9 +48,21 @@ impl Client {
     ) -> Result<()> {
         let body = json!({"size": 1_000, "query": query, "sort": [{"@timestamp": "desc"}]}).to_string();
         let request = dunlin_dsl::parse_search(body.as_bytes(), &[], 0)?.request;
-        let options = SearchOptions { wait_for_writes: true, ..SearchOptions::default() };
+        let options =
+            SearchOptions { wait_for_writes: true, returns_all_kinds: true, ..SearchOptions::default() };
         let call = SearchCall { target: create_target("set-*"), request, options };
         let response = self.send_request(|clients| async move { clients.search.search(call).await }).await?;
+        for ((index, _), document) in documents {
+            let position =
+                response.indexes.iter().position(|metadata| metadata.name == format!("set-{index}"));
+            let kinds = position.and_then(|position| response.field_kinds.get(position));
+            let mut paths = document.as_object().into_iter().flat_map(|fields| fields.keys());
+            if !paths.all(|path| {
+                path == "@timestamp" || kinds.is_some_and(|kinds| kinds.find_kind(path).is_some())
+            }) {
+                return Err(format_error!(Internal, "the kinds of set-{index} lack a field of {document}"));
+            }
+        }
         let sources =
             response.rows.iter().filter_map(|row| serde_json::from_slice::<Value>(&row.source).ok());
         let actual = BTreeSet::from_iter(sources.map(|source| source["number"].as_u64()));
@@ -145,7 +157,6 @@ impl Client {
                 |document: &Value| document["message"].as_str().is_some_and(|text| text.contains(&trace));
             let create_query = |text: &str| json!({"query_string": {"query": text}});
             self.check_set_search(create_query(&trace), &documents, has_trace).await?;
-            // Only a numeric field reads this text as that number, so the stored kinds must include buffered rows.
             let term = json!({"term": {&new_field: "1234567.0"}});
             match random.u8(..6) {
                 0 => {
