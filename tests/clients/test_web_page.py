@@ -549,3 +549,25 @@ def test_page_and_terminal_explain_an_empty_result(
     result = subprocess.run(command, env=environment, capture_output=True, text=True, check=True)
     for text in [page.locator("#hints").inner_text(), result.stderr.removesuffix("0 of 0 matching lines\n")]:
         assert hint in text if hint else text == ""
+
+
+def test_page_and_terminal_offer_stale_results(secured: SecuredCluster, page: Page) -> None:
+    def run_search(*flags: str) -> subprocess.CompletedProcess[str]:
+        command = [str(DUNLIN_BINARY), "search", "--url", secured.url, "--index", "shop-web", *flags]
+        environment = {"DUNLIN_CLUSTER_SECRET": SECRET, "DUNLIN_RETRY_SECONDS": "0"}
+        return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+
+    sign_in(page, f"{secured.url}/_ui#index=shop-web&live=true&{TIME_RANGE}")
+    expect_line_count(page, LINE_COUNT)
+    secured.set_store_outage(True)
+    try:
+        page.get_by_role("button", name="Show stale results").click()
+        expect(page.get_by_role("alert")).to_contain_text(re.compile(r"Stale result.* up to \d+ s ago\.$"))
+        expect(page.locator("#summary strong")).to_have_text(f"At least {LINE_COUNT} lines")
+        assert "hint: --allow-stale" in run_search().stderr
+        result = run_search("--allow-stale")
+        assert len(result.stdout.splitlines()) == 100 and "the result is stale" in result.stderr
+    finally:
+        secured.set_store_outage(False)
+    expect_line_count(page, LINE_COUNT)
+    expect(page.get_by_role("alert")).to_be_hidden()

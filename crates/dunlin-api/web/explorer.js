@@ -110,6 +110,8 @@ function renderForm(state) {
     chips.push(createChip(`column ${name}`, { columns: state.columns.filter((other) => other !== name) }));
   }
   if (state.view === "logs" && state.split) chips.push(createChip(`split by ${state.split}`, { split: "" }));
+  if (state.view === "logs" && state.allowsStale)
+    chips.push(createChip("permission for stale results", { allowsStale: false }));
   getElement("filters").replaceChildren(...chips);
 }
 

@@ -24,6 +24,7 @@ import {
   createSort,
   fetchFields,
   LineReader,
+  offerStaleResults,
   parseTime,
   pinTimeRange,
   runSearch,
@@ -204,7 +205,9 @@ class Results {
 
   /** @param {unknown} error */
   reportError(error) {
-    if (!this.signal.aborted) showError("The search failed.", error);
+    if (this.signal.aborted) return;
+    showError("The search failed.", error);
+    if (error instanceof Error && error.cause === 503) offerStaleResults(this.state);
   }
 
   /**

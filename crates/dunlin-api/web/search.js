@@ -2,9 +2,10 @@
 
 import { createIndexPath, fetchJson, getServerTime } from "./api.js";
 import { SERIES_COUNT } from "./chart.js";
-import { showBanner } from "./dom.js";
+import { createElement, getElement, showBanner } from "./dom.js";
 import { formatTime } from "./format.js";
 import { createLevelAggregation } from "./levels.js";
+import { updateState } from "./state.js";
 
 /** @import { Hit } from "./lines.js" */
 /** @import { State } from "./state.js" */
@@ -100,18 +101,41 @@ export function createQuery(state) {
 }
 
 /**
+ * Adds a button to the banner of a search that could not reach all of its data.
+ * @param {State} state
+ */
+export function offerStaleResults(state) {
+  if (state.allowsStale) return;
+  const button = createElement("button", "", "Show stale results");
+  button.onclick = () => updateState({ allowsStale: true });
+  getElement("banner").append(" ", button);
+}
+
+/**
  * Shows the banner if the result is partial.
  * @param {State} state
  * @param {object} options The members of the request other than `query`.
  * @param {AbortSignal} signal
  */
 export async function runSearch(state, options, signal) {
-  const path = createIndexPath(state.index, "_search?allow_partial_search_results=true");
+  const path = createIndexPath(
+    state.index,
+    `_search?allow_partial_search_results=true${state.allowsStale ? "&allow_stale_results=true" : ""}`,
+  );
   const response = await fetchJson(path, signal, { query: createQuery(state), ...options });
-  /** @type {{total: number, failed: number, failures?: {reason: {reason: string}}[]}} */
+  /** @type {{total: number, failed: number, failures?: {reason: {reason: string, age_ms?: number}}[]}} */
   const { total, failed, failures = [] } = response._shards;
   const isPartial = failed > 0 || response.timed_out;
-  if (isPartial) {
+  const agesMs = failures.flatMap((failure) => failure.reason.age_ms ?? []);
+  if (agesMs.length > 0) {
+    const omission =
+      agesMs.length < failures.length || response.timed_out ? " Some data could not be read at all." : "";
+    showBanner(
+      "warning",
+      "Stale result.",
+      `It shows the data of up to ${Math.ceil(Math.max(...agesMs) / 1000)} s ago.${omission}`,
+    );
+  } else if (isPartial) {
     const cause = response.timed_out ? "The search timed out" : `${failed} of ${total} shards failed`;
     const reasons = [...new Set(failures.map((failure) => failure.reason.reason))].slice(0, 3).join("; ");
     showBanner(
@@ -119,6 +143,7 @@ export async function runSearch(state, options, signal) {
       "Partial result.",
       `${cause}, so lines may be missing and counts too low. ${reasons}`,
     );
+    if (failed > 0) offerStaleResults(state);
   }
   return { ...response, isPartial };
 }

@@ -16,6 +16,7 @@ import { getInput } from "./dom.js";
  * @property {string[]} columns The fields that each line shows before its message.
  * @property {string} split The field that splits the histogram instead of the level.
  * @property {string} esql
+ * @property {boolean} allowsStale Whether a shard that cannot confirm its view answers from an older one.
  * @property {number} [nowMs] The value of `now` in `query`. Only `pinTimeRange` sets it, and it is not in the URL.
  */
 
@@ -37,13 +38,14 @@ export function readState() {
     filters,
     columns: parameters.getAll("column"),
     split: parameters.get("split") ?? "",
+    allowsStale: parameters.has("stale"),
     esql: parameters.get("esql") ?? "",
   };
 }
 
 /** @param {Partial<State>} changes */
 export function createFragment(changes) {
-  const { view, index, query, from, to, isLive, order, filters, columns, split, esql } = {
+  const { view, index, query, from, to, isLive, order, filters, columns, split, esql, allowsStale } = {
     ...readState(),
     ...changes,
   };
@@ -54,6 +56,7 @@ export function createFragment(changes) {
     parameters.append(`${isExcluded ? "not" : "is"}.${field}`, value);
   }
   for (const column of columns) parameters.append("column", column);
+  if (allowsStale) parameters.set("stale", "true");
   if (split) parameters.set("split", split);
   if (esql) parameters.set("esql", esql);
   return `#${parameters}`;

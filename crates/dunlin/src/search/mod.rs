@@ -12,6 +12,7 @@ use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use jiff::{Span, SpanRelativeTo, Timestamp};
+use reqwest::StatusCode;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -71,6 +72,9 @@ pub struct SearchArguments {
     /// cluster chooses them.
     #[arg(long, env = "DUNLIN_CONTEXT_FIELDS", value_delimiter = ',')]
     context_fields: Option<Vec<String>>,
+    /// While the store is down, print one page of the newest data that the cluster has, and its age.
+    #[arg(long, env = "DUNLIN_ALLOW_STALE", conflicts_with_all = ["all", "context"])]
+    allow_stale: bool,
     /// Print CSV with a column for each field.
     #[arg(long, env = "DUNLIN_CSV", conflicts_with = "json")]
     csv: bool,
@@ -370,15 +374,24 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     request["track_total_hits"] = true.into();
 
     // Opening a point in time is slower than a search, and a result of one request needs none.
+    let parameter = if arguments.allow_stale { "allow_stale_results=true" } else { "wait_for_writes=true" };
+    let offer_stale_results = |error: &anyhow::Error| {
+        if !arguments.allow_stale
+            && format!("{error:#}").contains(&StatusCode::SERVICE_UNAVAILABLE.to_string())
+        {
+            eprintln!("hint: --allow-stale searches the data that the cluster still has");
+        }
+    };
     let SearchResponse { hits: Hits { total, mut hits }, shards, .. } =
-        selection.fetch_page(&client, "wait_for_writes=true", &mut request).await?;
+        selection.fetch_page(&client, parameter, &mut request).await.inspect_err(offer_stale_results)?;
+    print_failures(&shards);
     if shards["total"] == 0 {
         eprintln!("note: no index matches --index [{}]", selection.index);
     }
     selection.print_hints(&client, total["value"] == 0).await;
     let excess_count = arguments.get_time_bounds().remove_excess_hits(&mut hits);
     let (mut hit_count, mut match_count) = (hits.len(), count_matches(&total, excess_count));
-    if arguments.has_next_page(&request, hit_count + excess_count, hit_count)
+    if !arguments.allow_stale && arguments.has_next_page(&request, hit_count + excess_count, hit_count)
         || (arguments.context > 0 && hit_count > 0)
     {
         // The server resolves `now` for each request, also in a point in time.
@@ -396,6 +409,21 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     writer.finish_output()?;
     eprintln!("{hit_count} of {match_count} matching lines");
     Ok(())
+}
+
+/// `shards` is `_shards`. It has failures only if stale results are allowed, which an API key can do too.
+fn print_failures(shards: &Value) {
+    let failures = shards["failures"].as_array().map_or(&[][..], Vec::as_slice);
+    let ages_ms = failures.iter().map(|failure| failure["reason"]["age_ms"].as_u64());
+    if let Some(age_ms) = ages_ms.clone().flatten().max() {
+        eprintln!(
+            "warning: the result is stale: it shows the data of up to {} s ago",
+            age_ms.div_ceil(1_000)
+        );
+    }
+    if ages_ms.clone().any(|age_ms| age_ms.is_none()) {
+        eprintln!("warning: the result is partial: some shards could not be read");
+    }
 }
 
 /// `total` is `hits.total`, which includes the `excess_count` hits that were outside the time bounds.
