@@ -6,13 +6,24 @@ use crate::PackedArray;
 use crate::analyzer::{convert_to_lowercase_bytes, has_digit};
 
 impl<'a> StringColumn<'a> {
-    /// A code by value index, and the number of codes. Values with equal codes have equal words.
-    pub(crate) fn get_word_codes(&self) -> Option<(PackedArray<'a>, u32)> {
-        match (self.get_ordinals(), &self.entries) {
-            (Some(ordinals), _) => Some((ordinals, self.get_entry_count())),
-            (None, Entries::Text(text)) => Some((text.template_ids, text.template_offsets.get_range_count())),
-            _ => None,
-        }
+    /// A code by value index, and the number of codes. Values with equal codes have equal words. The codes of text are its
+    /// templates, which are far fewer than its entries.
+    pub(crate) fn compute_word_codes<'b>(
+        &'b self,
+        buffer: &'b mut Vec<u8>,
+    ) -> Option<(PackedArray<'b>, u32)> {
+        let Entries::Text(text) = &self.entries else {
+            return Some((self.get_ordinals()?, self.get_entry_count()));
+        };
+        let template_ids = self.get_ordinals().map_or(text.template_ids, |ordinals| {
+            buffer.clear();
+            buffer.resize(4 * ordinals.len() as usize, 0);
+            for (index, bytes) in (0..).zip(buffer.as_chunks_mut().0) {
+                *bytes = text.template_ids.get_u32(self.get_ordinal(index)).to_le_bytes();
+            }
+            PackedArray::new(buffer, ordinals.len(), 4)
+        });
+        Some((template_ids, text.template_offsets.get_range_count()))
     }
 
     /// Bytes in which each pair of adjacent ASCII letters of the tokens without a digit occurs, in any case. `None` if

@@ -228,18 +228,23 @@ impl CodedColumn {
         slot: u16,
     ) -> ReadResult<Option<Self>> {
         let (mut interner, mut buffer, mut sequence) = (Interner::default(), Vec::new(), Vec::new());
+        let mut codes = Vec::new();
         let row_ids = RowIds::collect_groups(reader, column, |rows, group, id| {
             Ok(group.read_strings_without_variables(id)?.is_none_or(|strings| {
                 !strings.has_stale_tokens()
-                    && rows.append_values(strings.get_value_index(), strings.get_word_codes(), |index| {
-                        sequence.clear();
-                        sequence.push(TOKEN_SEPARATOR);
-                        strings.visit_words(strings.get_ordinal(index), &mut buffer, |word| {
-                            sequence.extend_from_slice(word.unwrap_or(&[TOKEN_WITH_DIGIT]));
+                    && rows.append_values(
+                        strings.get_value_index(),
+                        strings.compute_word_codes(&mut codes),
+                        |index| {
+                            sequence.clear();
                             sequence.push(TOKEN_SEPARATOR);
-                        });
-                        interner.intern(&sequence)
-                    })
+                            strings.visit_words(strings.get_ordinal(index), &mut buffer, |word| {
+                                sequence.extend_from_slice(word.unwrap_or(&[TOKEN_WITH_DIGIT]));
+                                sequence.push(TOKEN_SEPARATOR);
+                            });
+                            interner.intern(&sequence)
+                        },
+                    )
                     && is_within_size_limit(&interner, reader)
             }))
         })?;
