@@ -81,10 +81,50 @@ The wrong guess was that loading the right segments first would suffice. The mid
 
 Not built: asking the owner which segments it lacks, since age predicts that without a message; and evicting the largest indexes first on the owner, since those are also the most searched.
 
+## At full size
+
+`dunlin-bench surge --profile local --time-scale 0.35`, alternately, on one 32-core machine. `docs/performance.md` has the main table. **The target is missed, and the p99 is no better than that of dfd576cd.** No answer was wrong.
+b2ba2af0 also has other work on scans, runs and wide searches. Virtual CPUs waited 1,439, 20 and 11 s for their host in the runs of dfd576cd, and 522, 14 and 1,006 s in the others, so only the second pair is clean.
+
+| p99 of the second pair's window from, ms | 0 s | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 | 100 | 110 | 120 | 130 | 140 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| dfd576cd | failed | 7,211 | 1,998 | 8,046 | 5,852 | 1,342 | 689 | 343 | 576 | 3,702 | 576 | 281 | 273 | 537 | 792 |
+| b2ba2af0 | 10,014 | 4,796 | 1,755 | 2,802 | 1,670 | 132 | 144 | 75 | 61 | 76 | 54 | 49 | 54 | 4,298 | 5,736 |
+
+The ramp begins at 21 s, the plateau at 63 s and scale-in at 126 s.
+
+| Three runs each | dfd576cd | b2ba2af0 |
+|---|--:|--:|
+| Newest lines: p99, ms | failed; 976; 1,558 | 1,439; 1,468; 2,562 |
+| Id look-ups | failed; 1,721; 1,809 | 2,229; 1,939; 3,777 |
+| Drill-down steps | failed; 5,568; 3,095 | 1,827; 1,901; 3,189 |
+| Wide traces | failed; failed; 4,473 | 6,464; 6,089; 9,434 |
+| Plateau bytes per line from owners | 1,270; 1,076; 1,241 | 287; 288; 348 |
+| From the store | 1,579; 472; 632 | 833; 886; 1,278 |
+| Peak MB of a normal searcher, of 4,096 | 4,059; 4,055; 4,018 | 4,033; 4,045; 4,043 |
+| Idle searcher, MB | 22.8; 22.8; 22.5 | 25.4; 25.0; 25.6 |
+
+- **A warm tier meets the target, and the transitions do not.** The tier is on target about 30 s after the new searchers start.
+- **Scale-in became several times slower.** The likely cause is that the first three searchers now give up most of their bytes, and must take back 19 GB in 21 s at about 180 MB/s each. That was not traced.
+- Slow searches of one index in those phases wait 0.5 to 1.1 s for bytes, and under 20 ms for a core. The candidates are consecutive rounds on the store, and the 64 MB per core that large rounds may pin.
+- The wrong guess was that four searchers stand for 22. There, one searcher takes back three quarters of 4 GB, and scale-in had a p99 of 100 to 160 ms.
+- The full timeline gives empty caches 60 s and scale-in 48 s. It was not run, so how much of the miss is due to the short one is unknown.
+
+## The cost with `--sparse`
+
+The reduced cluster of "Aged segments" with `--sparse --preload-lines 6000000 --search-rate 80`, alternately, on a busy machine. b2ba2af0 was built without LTO.
+
+| | dfd576cd | b2ba2af0 |
+|---|--:|--:|
+| p99, ms | 17.5; 20.5; 10.8 | 29.1; 11.7; 13.0 |
+| Searcher CPU on the plateau, cores | 0.78; 0.74; 0.77 | 0.82; 0.80; 0.84 |
+| Fill bytes per line | 512; 494; 497 | 724; 699; 648 |
+
+Latency is within the noise. Warming loads a third more bytes.
+
 ## What remains
 
-- The plateau's slow searches now mostly use CPU: single searches of 0.3 to 2.2 s on one core, and those that queue behind them.
-- The first 15 s from empty caches are no better: a p99 of 0.5 to 2 s. Wide searches miss their targets.
-- A home timeout of 100 ms made a search that met a paused searcher take 340 ms, and one of 50 ms delayed the next search too. It now grows from 15 ms with the batch.
+- Empty caches and scale-in, as above. A draining home could send its aged segments ahead, or the searchers that will remain could keep them on disk.
+- A home timeout of 100 ms made a search that met a paused searcher take 340 ms, and one of 50 ms delayed the next search too. The hedge's delay now grows from 15 ms with the batch.
 - A new searcher's start is unchanged, at 0.7 to 1.2 s for the slowest of 19. By the code, it waits for three store requests in sequence: the leader record, the leader's renewal, and the record again. They prove that
   both use one bucket, so they stay.
