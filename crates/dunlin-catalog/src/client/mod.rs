@@ -159,11 +159,7 @@ impl CatalogClient {
         expression: &str,
         options: ResolveOptions,
     ) -> Result<Arc<[ResolvedIndex]>> {
-        let is_outage = self
-            .0
-            .outage_deadline
-            .lock()
-            .is_some_and(|deadline| self.0.environment.get_monotonic_time() < deadline);
+        let is_outage = self.is_in_outage();
         let mut was_queued = false;
         let lookup = self.look_up_expression(expression, options, &mut was_queued);
         let create_lookup = || Lookup::Expression(expression.to_owned(), options, self.1.scope.clone());
@@ -252,6 +248,13 @@ impl CatalogClient {
     /// The index of each exact name that is cached and meets the requirement of its `AutoCreate`.
     pub fn get_cached_indexes(&self, targets: &[(&str, AutoCreate)]) -> Vec<Option<Arc<IndexMetadata>>> {
         self.0.cache.lock().get_indexes(targets)
+    }
+
+    fn is_in_outage(&self) -> bool {
+        self.0
+            .outage_deadline
+            .lock()
+            .is_some_and(|deadline| self.0.environment.get_monotonic_time() < deadline)
     }
 
     fn get_cached_index(&self, name: &str) -> Option<WriteTarget> {

@@ -21,9 +21,9 @@ const STALE_READ_DELAY: Duration = Duration::from_millis(40);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A stale answer serves further searches for this long, which bounds the reads of each node.
 pub const STALE_READ_INTERVAL: Duration = Duration::from_secs(1);
-/// How long the owner gets before a cached answer is used.
-const OWNER_TIMEOUT: Duration = Duration::from_secs(1);
-/// Replaces `OWNER_TIMEOUT` if the cached answer is already stale.
+/// How long the owner gets before a cached answer is used. It outlasts a failover.
+const OWNER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Replaces `OWNER_TIMEOUT` if the cached answer is already stale, or confirmed reads have timed out.
 const OUTAGE_OWNER_TIMEOUT: Duration = Duration::from_millis(60);
 
 pub(super) struct StaleReads {
@@ -65,6 +65,7 @@ impl CatalogClient {
     ) -> Result<(R::Response, MonotonicTime)> {
         let (environment, request) = (&self.0.environment, StaleRead(request));
         environment.sleep(STALE_READ_DELAY).await;
+        let is_outage = is_outage || self.is_in_outage();
         loop {
             let send_time = environment.get_monotonic_time();
             let deadline = send_time + if is_outage { OUTAGE_OWNER_TIMEOUT } else { OWNER_TIMEOUT };
@@ -105,7 +106,7 @@ impl CatalogClient {
                 },
                 result = &mut confirmed_read => match result {
                     Err(error) if error.kind.is_transient() && is_stale_read_running => {
-                        let resolution = self.0.environment.run_with_timeout(OWNER_TIMEOUT, stale_read).await;
+                        let resolution = self.0.environment.run_with_timeout(STALE_READ_INTERVAL, stale_read).await;
                         break resolution.flatten().ok_or(error)?;
                     }
                     result => return result,

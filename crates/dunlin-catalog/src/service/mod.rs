@@ -57,7 +57,7 @@ pub trait CatalogShard: Send + Sync + 'static {
     /// Succeeds only if the ownership lease held at this call, as for a view: at once, unless the store is slow.
     async fn confirm_lease(&self) -> Result<()>;
 
-    /// The time since the ownership was last confirmed. `None` while the ownership lease holds.
+    /// The time since the ownership was last confirmed. `None` while reads should wait for a confirmation.
     fn get_unconfirmed_age(&self) -> Option<Duration>;
 
     /// Succeeds only if a store request that started after this call found the ownership intact.

@@ -6,23 +6,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::limits::OWNERSHIP_LEASE;
 use dunlin_core::{Result, SequenceNumber, format_error};
 use dunlin_protocol::{ShardView, ShardViewRequest};
 
 use super::Shard;
 use crate::node::create_not_owner_error;
 
+/// Until then a request waits for a probe, so that a few stalled ones make no answer stale.
+const MIN_STALE_AGE: Duration = Duration::from_secs(3);
+
 impl Shard {
-    /// The time since the start of the last probe that ruled out a successor. `None` while the ownership lease holds.
+    /// The time since the start of the last probe that ruled out a successor. `None` below `MIN_STALE_AGE`.
     pub(crate) fn get_unconfirmed_age(&self) -> Option<Duration> {
-        let now = self.node.get_time();
-        self.check_lease(now).is_err().then(|| now - self.log.get_last_confirmation_time())
+        Some(self.node.get_time() - self.log.get_last_confirmation_time()).filter(|age| *age >= MIN_STALE_AGE)
     }
 
-    pub(super) async fn wait_for_lease_end(&self) {
+    pub(super) async fn wait_until_stale(&self) {
         while self.get_unconfirmed_age().is_none() {
-            self.node.environment.sleep_until(self.log.get_last_confirmation_time() + OWNERSHIP_LEASE).await;
+            self.node.environment.sleep_until(self.log.get_last_confirmation_time() + MIN_STALE_AGE).await;
         }
     }
 

@@ -21,7 +21,7 @@ impl Shard {
         self.select_view(request.requirement, self.get_confirmed_view(request), stale_view).await
     }
 
-    /// Awaits `stale_view` instead of `confirmed_view` if `requirement` allows it and the ownership lease ends first.
+    /// Awaits `stale_view` instead of `confirmed_view` if `requirement` allows it and the shard becomes stale first.
     pub(super) async fn select_view<T>(
         &self,
         requirement: ViewRequirement,
@@ -35,7 +35,7 @@ impl Shard {
                 Err(_) if allows_stale && self.get_unconfirmed_age().is_some() => {}
                 result => return result,
             },
-            () = self.wait_for_lease_end(), if allows_stale => {}
+            () = self.wait_until_stale(), if allows_stale => {}
         }
         stale_view.await
     }

@@ -9,8 +9,8 @@ use dunlin_protocol::{IndexMetadata, ViewRequirement};
 
 use super::{CachedView, SnapshotPart, SnapshotRequest, VIEW_SPANS, ViewCache, quantize_start_time};
 
-/// How long a search that has a cached view of each index waits for the owner's newer one.
-const OWNER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a search that has a cached view of each index waits for the owner's newer one. It outlasts a failover.
+const OWNER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Replaces `OWNER_TIMEOUT` once the shard has given no confirmed view for that long.
 const OUTAGE_OWNER_TIMEOUT: Duration = Duration::from_millis(100);
 
