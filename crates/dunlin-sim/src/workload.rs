@@ -480,8 +480,9 @@ impl Workload {
     ) -> Option<SessionToken> {
         let find_failure = |response: &SearchResponse| {
             let timeout = response.timed_out.then(|| format_error!(Unavailable, "the search timed out"));
-            // A stale part is the answer that its caller asked for. `stale_reads` checks the permission and the rows.
-            (response.failures.iter().find(|failure| failure.stale_age.is_none()))
+            response
+                .failures
+                .first()
                 .map(|failure| format_error!(Unavailable, "partial: {}", failure.error))
                 .or(timeout)
         };
