@@ -6,6 +6,7 @@
 use std::sync::atomic::Ordering;
 
 use dunlin_core::TimeRange;
+use dunlin_protocol::SegmentLocation;
 use dunlin_query::ReadStrategy;
 
 use super::{Execution, estimate_row_count};
@@ -41,6 +42,15 @@ impl Execution<'_> {
         blocked: &mut Vec<SegmentJob>,
         may_end_early: bool,
     ) -> Option<RoundPlan> {
+        if !self.plans.iter().any(|plan| plan.has_hits_in_time_order()) {
+            // Neighbours in a bundle share a request only within one round or batch.
+            blocked.sort_by_key(|job| match job.source.location {
+                SegmentLocation::Committed { object, offset } => {
+                    Some((job.source.segment.shard, object, offset))
+                }
+                SegmentLocation::Fresh => None,
+            });
+        }
         if self.plans.iter().all(|plan| plan.is_identifier_lookup()) {
             return match blocked.len() {
                 concurrency @ 2..=MAX_INDEPENDENT_JOB_COUNT => {
