@@ -42,7 +42,7 @@ A searcher builds indexes that span a segment (`dunlin-segment/src/index`). They
 | Distinct counts | 141 | 186 |
 
 The drill-down steps were 1.3 to 1.4 times slower in that one run. Distinct counts slowed as much, and filters are little of their cost, so contention between the two clusters is a likely cause.
-Builds are another: a column that is filtered only a few times can cost up to twice its scans for each index. The two were not separated.
+Builds are another: a column that is filtered only a few times can cost up to twice its scans for each index. The two were not separated then; [first-executions.md](first-executions.md) found a slow build.
 
 The profile of the sparse mix is now flat. `match_range_avx512` has 1.9% of the samples, cache look-ups 3.4%, and no symbol over 3.8%. What remains is a fixed cost per segment, so the cost
 should still grow with the number of segments. [Runs](runs.md) divide that.
@@ -51,7 +51,7 @@ should still grow with the number of segments. [Runs](runs.md) divide that.
 
 - **A cached row list per condition.** It needs no new matching code, but a new value gains nothing.
 - **A dictionary for every column.** About 35 bytes per row for distinct strings, against 4.2 for hashed postings.
-- **Words of every column, for a word in any field.** Tokenizing a column of ids costs an estimated 20 such searches. That clause is still scanned.
+- **Words of every column, for a word in any field.** Tokenizing a column of ids costs an estimated 20 such searches. [Letter pairs](first-executions.md) now rule most columns out.
 - **Evicting the least recently used.** A working set slightly above the limit would be rebuilt in a cycle.
 
 ## Mistakes
