@@ -35,7 +35,9 @@ A fifth of the searcher's CPU was in `visit_words`: text with repeated entries w
 | A word | 4.29 | 7.85 | 3.21 |
 | All 240 steps (target 2) | 5.40 | 6.92 | 3.48 |
 
-The profile is now flat. The kernel has 22% of it, much of that in page faults, and the builds that remain are about a tenth.
+On 20 M rows and 8 cores, the fix took all steps from 8.23 to 5.55, also in single runs. Why that is above the figure for 8 M rows and 2 cores was not profiled; merges of the workers' results are a likely part.
+
+The profile of 8 M rows is now flat. The kernel has 22% of it, much of that in page faults, and the builds that remain are about a tenth.
 
 ## Wrong guesses
 

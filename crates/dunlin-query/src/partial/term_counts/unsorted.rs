@@ -1,7 +1,7 @@
 //! Counts terms that arrive in no order, such as whole messages.
 //!
 //! Most such terms occur once, so a merge only shares blocks of them. Equal terms are combined when the result is read,
-//! or when a sample of the hashes shows that this would halve it. See `journal/large-terms.md`.
+//! or when a sample of the hashes shows that this would halve it. See `journal/first-executions.md`.
 //!
 //! Invariant: the count of a term is the sum of its entries in all blocks.
 
