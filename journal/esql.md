@@ -32,4 +32,4 @@ Times are milliseconds: the range of three medians of 21 alternating requests, o
 | Count by `CATEGORIZE` | 511 to 555 | | |
 
 The target of 1.2 is missed by four of six shapes. Nothing was profiled. The guess is that the computed filter opens its column in every row group, and prevents counting without
-bitmaps. Recording in the stored kinds whether a path ever had an array would remove that filter. Extraction and `CATEGORIZE` rebuild each message, and do not yet use the stored templates.
+bitmaps. Recording in the stored kinds whether a path ever had an array would remove that filter. Extraction rebuilds each message. `CATEGORIZE` has since come to use the stored templates: see `journal/patterns.md`.
