@@ -271,7 +271,12 @@ async fn verify_shard(
         bundles.remove(&object);
         report.referenced_keys.extend(parts.map(|part| layout::format_part_key(&key, part)));
         let result = verify_directory(store, &key, directory).await;
-        report.errors.extend(result.err().map(|error| error.add_context(format_args!("id directory {key}"))));
+        let first_key = layout::format_part_key(&key, 0);
+        report.errors.extend(
+            result
+                .err()
+                .map(|error| error.add_context(format_args!("id directory {first_key} or a later part"))),
+        );
     }
     let mut checks = Vec::new();
     for (object, segments) in bundles {
