@@ -51,9 +51,11 @@ impl Observations {
             let suspicion = silence.div_duration_f64(self.compute_indexer_timeout(&row.heartbeats));
             return suspicion.max(pause.div_duration_f64(pause_timeout));
         }
-        // A searcher needs time to notice that its relay has failed.
+        // A searcher needs time to notice that its relay has failed. A removed relay rejoins healthy, but as no relay.
         let is_relay_faulty = |id| {
-            self.members.get(&id).is_none_or(|relay| self.is_late(relay) || relay.health != Health::Healthy)
+            self.members.get(&id).is_none_or(|relay| {
+                !relay.member.is_relay || self.is_late(relay) || relay.health != Health::Healthy
+            })
         };
         let has_lost_relay = silence > timeout && row.relay.is_some_and(is_relay_faulty);
         let min_timeout = timeout * (1 + u32::from(has_lost_relay));
