@@ -50,3 +50,29 @@ Rejected without a run: letting the coordinator publish a unit size from the wor
 Also rejected: one replica for a large unit. Six units of 2.2 GB do not pack into five caches of 2.7 GB.
 
 The next run asks whether the one copy holds where a fill costs time on a link, and what a search then costs at eight times these rows.
+
+## `hot-index` at 3ff98d08: still a collapse
+
+The same machines, one run, ended at 270 s. The index had 21 shards. It answered 5 of 574 searches a second before the surge, and 182 of 4,300 on the plateau. So the gain on one machine did not carry over.
+
+- Roots started about 1,620 searches a second, and a leaf refused 89% of them after the other leaves had worked.
+- A refused call fell back to a searcher without the bytes, so searches still missed 1.4 GB/s.
+- A started search cost at least 133 ms of CPU. The tier has 70 ms for each.
+
+Refused calls now go only to warm replicas, and the root's bound follows refusals. Neither has run on separate machines. On one machine the difference is within the noise: 130 and 138 answers a second.
+
+## `tenth` at 4712cad3
+
+One run with 760 M lines: 8 store machines of 3 cores, 6 indexers, 6 generators, and 38 machines of 5 cores with four searchers each. The preload took 615 s.
+
+| Figure | Measured |
+|---|--:|
+| Searches of up to 1 h: p99; p50 | 5,736; 29.7 ms |
+| p99 of the plateau's steady windows | 320 to 700 ms |
+| Failed searches, of 901,459; of those, from empty caches | 9,994; 4,795 |
+| Failed bulks; acknowledgement p99 | 61; 1,589 ms |
+| Wrong answers, of 48,885 checked | 0 |
+| Fill bytes per line | 8,071 |
+| Searcher CPU on the plateau | 86.5 cores |
+
+Searches failed in the three periods in which bytes move between caches: the start, the change of the busiest services, and scale-in. The tier used under two thirds of its cores, so fills are the next bottleneck to examine.

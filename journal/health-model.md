@@ -99,3 +99,7 @@ A takeover takes 2.1 to 2.4 s from the assignment, of which 2 s is the ownership
 - A zone that loses packets for just over 1 s is out for 10 s, and the other two carry its load. No check of their spare CPU precedes that. By calculation, a loss of 5 to 10% is enough; only 30% was measured.
 - An indexer whose store requests all fail for 1.2 s loses its shards, where 3.5 s were needed before.
 - A renewal that takes over 300 ms is sent twice.
+
+## A relay that rejoins
+
+One seed of `standby-zone-loses-packets` removed a healthy searcher. Its relay was removed and rejoined 0.45 s later with a healthy row, which ended the searcher's doubled timeout. A member that is no longer a relay now counts as a failed one.
