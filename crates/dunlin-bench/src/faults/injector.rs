@@ -11,7 +11,7 @@ use rustix::process::Signal;
 
 use super::history::{Entry, Recorder};
 use super::network::{Network, STORE};
-use super::scenarios::{ALL_NODES, Disk, Disruption, INDEXERS, SEARCHERS};
+use super::scenarios::{ALL_NODES, Disk, Disruption, INDEXERS, SEARCHERS, ZONE_COUNT};
 use crate::clock::{get_time_ms, sleep_ms};
 use crate::cores::CoreList;
 use crate::http::{HttpClient, Method, Request};
@@ -39,6 +39,7 @@ impl Injector {
         options: &LocalOptions,
         cores: &CoreList,
         output_directory: &Path,
+        has_zones: bool,
     ) -> Result<Self> {
         let mut addresses = allocate_addresses(3 * ALL_NODES.len() + 1)?;
         let mut cluster = LocalCluster::new(options, addresses.remove(0), output_directory)?;
@@ -72,6 +73,7 @@ impl Injector {
             };
             nodes.push(NodeSpec {
                 store_address: Some(store_address.clone()),
+                zone: has_zones.then(|| format!("zone-{}", index % ZONE_COUNT)),
                 ..NodeSpec::new(role, address, node_cores, arguments.map(String::from).to_vec())
             });
         }
@@ -129,6 +131,12 @@ impl Injector {
             Disruption::Backoff(links) => self.network.lossy_links.lock().clone_from(links),
             Disruption::StoreOutage => self.set_store_fault(r#"{"outage":true}"#).await?,
             Disruption::StoreStall => self.set_store_fault(r#"{"stall_ms":120000}"#).await?,
+            Disruption::StoreBrownout => {
+                let prefixes =
+                    (0..8).flat_map(|number| [format!("data-{number}"), format!("log-{}", number % 4)]);
+                let delays: serde_json::Value = prefixes.map(|prefix| (prefix, 3_000)).collect();
+                self.set_store_fault(&serde_json::json!({"slow_prefixes": delays}).to_string()).await?
+            }
             Disruption::Overload => self.is_overloading.store(true, Ordering::Relaxed),
         }
         Ok(())
@@ -154,7 +162,9 @@ impl Injector {
             Disruption::SlowNode(node) => {
                 self.cluster.get_process(&self.nodes[*node].address)?.stop_throttling()
             }
-            Disruption::SlowPrefix(_) => self.set_store_fault(r#"{"slow_prefixes":{}}"#).await?,
+            Disruption::SlowPrefix(_) | Disruption::StoreBrownout => {
+                self.set_store_fault(r#"{"slow_prefixes":{}}"#).await?
+            }
             Disruption::FillDisk(node) => self.limit_file_size(*node, None)?,
             Disruption::CorruptCache(_) | Disruption::Delay(_) => {}
             Disruption::Cut(links, _) => {

@@ -32,7 +32,9 @@ impl Scenario {
     fn get_resume_target_ms(self) -> Option<f64> {
         match self {
             Self::StoreOutage | Self::Overload | Self::StoreOutageUnderOverload => Some(5_000.0),
-            Self::KillIndexer | Self::PauseIndexer => Some(4_000.0),
+            Self::KillIndexer | Self::PauseIndexer | Self::KillZone | Self::PauseZone | Self::IsolateZone => {
+                Some(4_000.0)
+            }
             _ => None,
         }
     }
@@ -55,6 +57,9 @@ impl Scenario {
                 | SlowIndexer
                 | SlowSearcher
                 | SlowLogPrefix
+                | KillZone
+                | PauseZone
+                | IsolateZone
         )
     }
 }
@@ -246,6 +251,7 @@ pub fn format_recovery_report(history: &History) -> String {
                 Scenario::PauseIndexer
                     | Scenario::PauseSearcher
                     | Scenario::PauseSearcherMidSearch
+                    | Scenario::PauseZone
                     | Scenario::Compound
             ) && overlaps_fault(operation, fault)
                 && fault.victims.contains(&operation.node)

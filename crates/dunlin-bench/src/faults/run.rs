@@ -28,7 +28,7 @@ pub struct FaultOptions {
     /// No fault starts after this many seconds. Merged segments are first deleted after about 6 minutes.
     #[arg(long, default_value_t = 1_800)]
     seconds: u64,
-    /// The faults to cycle through, in random order [default: all].
+    /// The faults to cycle through, in random order [default: all before kill-zone].
     #[arg(long, value_enum, value_delimiter = ',')]
     scenarios: Vec<Scenario>,
     /// Multiplies the duration of every fault.
@@ -57,7 +57,9 @@ pub struct FaultOptions {
 pub async fn run_faults(mut options: FaultOptions) -> Result<bool> {
     options.local.node_secret.clone_from(&options.cluster_secret);
     let cores = CoreList::resolve_option(options.local.cores.as_ref())?;
-    let mut injector = Injector::start_cluster(&options.local, &cores, &options.output_dir).await?;
+    let has_zones = options.scenarios.iter().any(|scenario| scenario.needs_zones());
+    let mut injector =
+        Injector::start_cluster(&options.local, &cores, &options.output_dir, has_zones).await?;
     let history_path = options.output_dir.join("history.ndjson");
     let recorder = Arc::new(Recorder::create_file(&history_path)?);
     injector.restore_nodes(&recorder).await?;
@@ -90,7 +92,11 @@ pub async fn run_faults(mut options: FaultOptions) -> Result<bool> {
                     &[Scenario::KillIndexer, Scenario::PauseIndexer],
                 ];
                 pending = if options.scenarios.is_empty() {
-                    default_cycle.concat()
+                    default_cycle
+                        .concat()
+                        .into_iter()
+                        .filter(|scenario| scenario.is_in_default_cycle())
+                        .collect()
                 } else {
                     options.scenarios.clone()
                 };

@@ -13,6 +13,8 @@ pub const COORDINATORS: Range<usize> = 6..8;
 pub const ALL_NODES: Range<usize> = 0..COORDINATORS.end;
 /// The nodes that serve the API.
 pub const SERVING_NODES: Range<usize> = 0..SEARCHERS.end;
+/// Node i is in zone i mod 3, so each zone has one indexer and one searcher, and two have a coordinator.
+pub const ZONE_COUNT: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -51,6 +53,14 @@ pub enum Scenario {
     StoreOutageUnderOverload,
     /// Three faults of single nodes or links, up to 3 s apart, so that they hit a failover in progress.
     Compound,
+    /// Not in the default cycle, like those below. Naming any zone fault gives every node a zone.
+    KillZone,
+    PauseZone,
+    /// The zone's nodes reach each other, but no other node and not the store. Clients still reach them.
+    IsolateZone,
+    CutZoneFromStore,
+    /// Every log and data request takes 3 s more.
+    StoreBrownout,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -81,6 +91,7 @@ pub enum Disruption {
     Backoff(Vec<Link>),
     StoreOutage,
     StoreStall,
+    StoreBrownout,
     Overload,
 }
 
@@ -99,6 +110,14 @@ impl Scenario {
         matches!(self, Self::Overload | Self::StoreOutageUnderOverload)
     }
 
+    pub fn needs_zones(self) -> bool {
+        matches!(self, Self::KillZone | Self::PauseZone | Self::IsolateZone | Self::CutZoneFromStore)
+    }
+
+    pub fn is_in_default_cycle(self) -> bool {
+        !self.needs_zones() && self != Self::StoreBrownout
+    }
+
     /// Draws the disruptions, and how many seconds they last.
     pub fn draw_disruptions(self, rng: &mut Rng) -> (Vec<Disruption>, f64) {
         let (indexer, searcher) = (rng.usize(INDEXERS), rng.usize(SEARCHERS));
@@ -114,7 +133,19 @@ impl Scenario {
             vec![Disruption::Cut(links.filter(|link| link.0 != link.1).collect(), vec![node])]
         };
         let endpoints = || ALL_NODES.chain([STORE]);
+        let zone_nodes = Vec::from_iter(ALL_NODES.filter(|node| node % ZONE_COUNT == indexer % ZONE_COUNT));
+        let cut_zone = |others: Vec<usize>| {
+            let others = others.into_iter().filter(|other| !zone_nodes.contains(other));
+            let links = others
+                .flat_map(|other| zone_nodes.iter().flat_map(move |&node| [(node, other), (other, node)]));
+            vec![Disruption::Cut(links.collect(), zone_nodes.clone())]
+        };
         match self {
+            Self::KillZone => (zone_nodes.iter().map(|&node| Disruption::Kill(node, disk)).collect(), 20.0),
+            Self::PauseZone => (zone_nodes.iter().copied().map(Disruption::Pause).collect(), 30.0),
+            Self::IsolateZone => (cut_zone(endpoints().collect()), 20.0),
+            Self::CutZoneFromStore => (cut_zone(vec![STORE]), 20.0),
+            Self::StoreBrownout => (vec![Disruption::StoreBrownout], 30.0),
             Self::KillIndexer => (vec![Disruption::Kill(indexer, disk)], 8.0),
             Self::KillSearcher => (vec![Disruption::Kill(searcher, disk)], 5.0),
             Self::KillCoordinators => (COORDINATORS.map(|node| Disruption::Kill(node, disk)).collect(), 15.0),
@@ -183,6 +214,29 @@ impl Scenario {
                     }
                 }
                 (disruptions, 1.0 + 12.0 * rng.f64())
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn isolated_zone_loses_exactly_its_links_to_other_zones_and_the_store() {
+        for seed in 0..10 {
+            let (disruptions, _) = Scenario::IsolateZone.draw_disruptions(&mut Rng::with_seed(seed));
+            let [Disruption::Cut(links, victims)] = &disruptions[..] else { panic!("{disruptions:?}") };
+            assert!(INDEXERS.contains(&victims[0]) && SEARCHERS.contains(&victims[1]), "{victims:?}");
+            for (sender, receiver) in
+                ALL_NODES.flat_map(|node| ALL_NODES.chain([STORE]).map(move |other| (node, other)))
+            {
+                let is_cut = victims.contains(&sender) != victims.contains(&receiver);
+                assert_eq!(
+                    [(sender, receiver), (receiver, sender)].map(|link| links.contains(&link)),
+                    [is_cut; 2]
+                );
             }
         }
     }
