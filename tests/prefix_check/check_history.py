@@ -8,10 +8,19 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import accumulate
 from pathlib import Path
 
-from workload_model import WRITERS, Document, Json, Writer, create_document, list_queries, render_source
+from workload_model import (
+    WRITERS,
+    Document,
+    Json,
+    Writer,
+    compute_bucket_weight,
+    create_document,
+    list_queries,
+    render_source,
+)
 
 VISIBILITY_DELAY_SECONDS = 5
-# Per query, the count and the sum of `weight`.
+# Per query, the count and the sum of `weight`. With `has_histograms`, then the same for `compute_bucket_weight`.
 Totals = list[tuple[int, int]]
 
 
@@ -54,7 +63,7 @@ class WriterHistory:
         lanes = []
         for lane in range(len(self.writer.lane_indexes)):
             live_groups: dict[int, Totals] = {}
-            prefixes = [[(0, 0)] * len(predicates)]
+            prefixes = [[(0, 0)] * len(predicates) * (1 + self.writer.has_histograms)]
             for batch in self.batches:
                 terms = [(-1, live_groups.pop(group, [])) for group in batch["puts"] + batch["deletes"]]
                 for group in batch["puts"]:
@@ -62,7 +71,13 @@ class WriterHistory:
                         self.get_document(lane, group, line, batch["batch"])
                         for line in range(self.writer.group_size)
                     ]
-                    weights = [[row.weight for row in rows if predicate(row)] for predicate in predicates]
+                    selections = [[row for row in rows if predicate(row)] for predicate in predicates]
+                    weights = [[row.weight for row in selection] for selection in selections]
+                    if self.writer.has_histograms:
+                        weights += [
+                            [compute_bucket_weight(row.timestamp_ms) for row in selection]
+                            for selection in selections
+                        ]
                     live_groups[group] = [(len(matches), sum(matches)) for matches in weights]
                     terms.append((1, live_groups[group]))
                 totals = list(prefixes[-1])
@@ -75,13 +90,13 @@ class WriterHistory:
 
 
 class Checker:
-    def __init__(self, records: list[Json]) -> None:
+    def __init__(self, records: list[Json], writers: list[Writer]) -> None:
         self.records = records
         self.queries = list_queries(records[0]["start_ms"])
         self.violations: dict[str, list[str]] = defaultdict(list)
         histories = [
             WriterHistory(writer, [r for r in records if r.get("writer") == writer.name])
-            for writer in WRITERS
+            for writer in writers
         ]
         with ProcessPoolExecutor(len(histories)) as pool:
             all_totals = list(
@@ -125,13 +140,26 @@ class Checker:
         self.check_source(record, record["response"] | {"_id": record["id"]}, range(lowest, highest + 1))
 
     def check_search(self, record: Json) -> None:
-        response, sent = record["response"], record["sent"]
+        response = record["response"]
         if response["timed_out"] or response["_shards"]["failed"]:
             if not record["allows_partial"]:
                 self.add_violation("PartialIsOptIn", record, "partial result")
             return
         buckets = response["aggregations"]["lanes"]["buckets"]
         shown = {bucket["key"]: (bucket["doc_count"], bucket["weight"]["value"]) for bucket in buckets}
+        if ranges := self.check_lanes(record, shown, record["query"]):
+            self.check_hits(record, sum(count for count, _ in shown.values()), ranges)
+
+    def get_shard(self, lane_name: str) -> str:
+        """Lanes with equal results are on one shard."""
+        history, lane, _ = self.lanes[lane_name]
+        return history.writer.lane_indexes[lane]
+
+    def check_lanes(
+        self, record: Json, shown: dict[str, tuple[int, int]], total_index: int
+    ) -> dict[str, range]:
+        """Returns the prefixes that each lane of a complete result may show, or nothing if a lane shows none."""
+        sent = record["sent"]
         ranges: dict[str, range] = {}
         for lane_name in self.lanes_by_index[record["index"]]:
             history, _, totals = self.lanes[lane_name]
@@ -141,7 +169,7 @@ class Checker:
             )
             matches = []
             for prefix in range(highest, -1, -1):
-                if totals[prefix][record["query"]] == actual:
+                if totals[prefix][total_index] == actual:
                     matches.append(prefix)
                 elif matches and prefix < highest - 500:
                     break
@@ -149,9 +177,9 @@ class Checker:
                 self.add_violation(
                     "ExactPrefix",
                     record,
-                    f"{lane_name} shows {actual}; prefix {highest} has {totals[highest][record['query']]}",
+                    f"{lane_name} shows {actual}; prefix {highest} has {totals[highest][total_index]}",
                 )
-                return
+                return {}
             ranges[lane_name] = range(matches[-1], matches[0] + 1)
             acknowledged = bisect_left(history.acknowledged_times, sent)
             minimums = {
@@ -166,15 +194,18 @@ class Checker:
                     rule, record, f"{lane_name} shows prefix {matches[0]}, expected {minimums[rule]}"
                 )
             self.observations[lane_name].append((record, matches[-1], matches[0]))
-        newest_time = max(
-            (self.lanes[name][0].sent_times[r.start - 1] for name, r in ranges.items() if r.start), default=0
-        )
+        newest_times: dict[str, float] = defaultdict(float)
         for lane_name, prefixes in ranges.items():
+            if prefixes.start:
+                shard, sent_times = self.get_shard(lane_name), self.lanes[lane_name][0].sent_times
+                newest_times[shard] = max(newest_times[shard], sent_times[prefixes.start - 1])
+        for lane_name, prefixes in ranges.items():
+            newest_time = newest_times[self.get_shard(lane_name)]
             if prefixes[-1] < bisect_left(self.lanes[lane_name][0].acknowledged_times, newest_time):
                 self.add_violation(
                     "ConsistentCommit", record, f"{lane_name} is behind another lane of its shard"
                 )
-        self.check_hits(record, sum(count for count, _ in shown.values()), ranges)
+        return ranges
 
     def check_hits(self, record: Json, total: int, ranges: dict[str, range]) -> None:
         hits = record["response"]["hits"]
@@ -187,25 +218,28 @@ class Checker:
             if document and not self.queries[record["query"]][1](document):
                 self.add_violation("HitsMatchQuery", record, f"{hit['_id']} does not match")
 
+    def check_record(self, record: Json) -> None:
+        status = record["status"]
+        if status == 404 and record["kind"] != "write" and "error" in record["response"]:
+            lane_names = self.lanes_by_index[record["path"].split("/")[1]]
+            times = [time for name in lane_names for time in self.lanes[name][0].acknowledged_times[:1]]
+            if any(time < record["sent"] for time in times):
+                self.add_violation("IndexExists", record, "status 404")
+        elif record["kind"] == "get" and status in (200, 404):
+            self.check_get(record)
+        elif record["kind"] == "search" and status == 200:
+            self.check_search(record)
+        elif status == 200:
+            if not set(record["response"]["statuses"]) <= (
+                {200, 201, 404} if record["is_retry"] else {200, 201}
+            ):
+                self.add_violation("ErrorStatus", record, "an item failed")
+        elif status not in (0, 429, 503):
+            self.add_violation("ErrorStatus", record, f"status {status}")
+
     def check_records(self) -> None:
         for record in self.records[1:]:
-            status = record["status"]
-            if status == 404 and record["kind"] != "write" and "error" in record["response"]:
-                lane_names = self.lanes_by_index[record["path"].split("/")[1]]
-                times = [time for name in lane_names for time in self.lanes[name][0].acknowledged_times[:1]]
-                if any(time < record["sent"] for time in times):
-                    self.add_violation("IndexExists", record, "status 404")
-            elif record["kind"] == "get" and status in (200, 404):
-                self.check_get(record)
-            elif record["kind"] == "search" and status == 200:
-                self.check_search(record)
-            elif status == 200:
-                if not set(record["response"]["statuses"]) <= (
-                    {200, 201, 404} if record["is_retry"] else {200, 201}
-                ):
-                    self.add_violation("ErrorStatus", record, "an item failed")
-            elif status not in (0, 429, 503):
-                self.add_violation("ErrorStatus", record, f"status {status}")
+            self.check_record(record)
         for lane_name in self.lanes:
             observations = sorted(
                 self.observations[lane_name], key=lambda observation: observation[0]["received"]
@@ -219,10 +253,12 @@ class Checker:
                 self.violations["FinalReadIsComplete"].append(f"{lane_name} has no correct final read")
 
 
-def main() -> None:
-    with Path(sys.argv[1]).open() as lines:
-        checker = Checker([json.loads(line) for line in lines])
-    checker.check_records()
+def read_records(path: str) -> list[Json]:
+    with Path(path).open() as lines:
+        return [json.loads(line) for line in lines]
+
+
+def exit_with_report(checker: Checker) -> None:
     print(
         "Requests:",
         sorted(Counter((record["kind"], record["status"]) for record in checker.records[1:]).items()),
@@ -235,6 +271,12 @@ def main() -> None:
         print(f"VIOLATION of {rule}, {len(problems)} times:", *problems[:3], sep="\n- ")
     print("A rule was broken." if checker.violations else "No rule was broken.")
     sys.exit(bool(checker.violations))
+
+
+def main() -> None:
+    checker = Checker(read_records(sys.argv[1]), WRITERS)
+    checker.check_records()
+    exit_with_report(checker)
 
 
 if __name__ == "__main__":

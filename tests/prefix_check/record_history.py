@@ -15,11 +15,11 @@ BUSY_READER_COUNT = 20
 
 
 class Recorder(RecordingClient):
-    def __init__(self) -> None:
-        super().__init__(__doc__)
+    def __init__(self, description: str | None, writers: list[Writer]) -> None:
+        super().__init__(description)
         self.start_ms = int(time.time() * 1e3)
         self.queries = list_queries(self.start_ms)
-        self.group_counts = {writer.name: 0 for writer in WRITERS}
+        self.group_counts = {writer.name: 0 for writer in writers}
         self.append_record({"kind": "start", "start_ms": self.start_ms})
 
     def run_writer(self, writer: Writer) -> None:
@@ -141,7 +141,7 @@ def render_bulk(writer: Writer, batch: int, batch_ms: int, puts: list[int], dele
 
 
 def main() -> None:
-    recorder = Recorder()
+    recorder = Recorder(__doc__, WRITERS)
     readers = [(WRITERS[number % 4], 0.3) for number in range(BUSY_READER_COUNT)] + [
         (WRITERS[4], 0.5),
         (WRITERS[5], 0.3),

@@ -49,14 +49,20 @@ class RecordingClient:
             self.output.flush()
 
     def send_request(
-        self, method: str, path: str, body: str | None, token: str | None = None, api_key: str | None = None
+        self,
+        method: str,
+        path: str,
+        body: str | None,
+        token: str | None = None,
+        api_key: str | None = None,
+        extra_headers: dict[str, str] | None = None,
     ) -> Json:
         """Uses a new connection, so that nothing but the token links a client's requests."""
         available = [
             address for address in self.addresses if time.monotonic() - self.failure_times[address] > 10
         ]
         address = random.choice(available if available and random.random() < 0.98 else self.addresses)
-        headers = COMMON_HEADERS | ({"X-Dunlin-Session": token} if token else {})
+        headers = COMMON_HEADERS | ({"X-Dunlin-Session": token} if token else {}) | (extra_headers or {})
         headers |= {"Authorization": f"ApiKey {api_key}"} if api_key else {}
         record: Json = {"address": address, "path": path, "sent": time.monotonic(), "status": 0}
         connection = http.client.HTTPConnection(address, timeout=REQUEST_TIMEOUT_SECONDS)

@@ -1,10 +1,19 @@
 #!/usr/bin/env bash
 # Runs the clients of the prefix, API and large-request checks beside `dunlin-bench faults`, which starts the cluster and fails its nodes.
-# Usage: run_check.sh BINARY_DIRECTORY OUTPUT_DIRECTORY [options of dunlin-bench faults]
+# With --features, it runs the feature check instead.
+# Usage: run_check.sh [--features] BINARY_DIRECTORY OUTPUT_DIRECTORY [options of dunlin-bench faults]
 # With DUNLIN_CLUSTER_SECRET set, it also checks API keys, and the large requests are those of a second tenant.
 # On a shared machine, run it in a network namespace: another cluster can take the port of a node that is down.
 set -euo pipefail
 script_directory=$(dirname "$(realpath "$0")")
+# Pairs of a script and its history. The first script only records, and `checker` reads its history.
+clients=(record_history prefixes check_api_promises api check_large_requests large)
+checker=check_history
+if [[ $1 == --features ]]; then
+  clients=(record_features features)
+  checker=check_features
+  shift
+fi
 binary_directory=$(realpath "$1")
 output_directory=$(realpath --canonicalize-missing "$2")
 shift 2
@@ -22,8 +31,8 @@ DUNLIN_SHARDS_PER_INDEXER=1 exec taskset --cpu-list "\$cores" "$binary_directory
 END
 chmod +x "$output_directory/dunlin"
 bench_log=$output_directory/bench.log
-"$binary_directory/dunlin-bench" faults --dunlin-binary "$output_directory/dunlin" --output-dir "$output_directory" "$@" \
-  >"$bench_log" 2>&1 &
+"$binary_directory/dunlin-bench" faults --dunlin-binary "$output_directory/dunlin" --output-dir "$output_directory" \
+  --data-dir "$output_directory/data" "$@" >"$bench_log" 2>&1 &
 bench_process_id=$!
 
 wait_until() {
@@ -35,22 +44,21 @@ wait_until() {
 
 wait_until test -s "$output_directory/history.ndjson"
 mapfile -t addresses < <(find "$output_directory/logs" -name '[is]*.log' | sed -E 's/.*-([0-9]+)\.log/127.0.0.1:\1/')
-python3 "$script_directory/record_history.py" --history "$output_directory/prefixes.ndjson" \
-  --final-read-file "$output_directory/restarted" "${addresses[@]}" &
-recorder_process_id=$!
-python3 "$script_directory/check_api_promises.py" --history "$output_directory/api.ndjson" \
-  --final-read-file "$output_directory/restarted" "${addresses[@]}" &
-api_process_id=$!
-python3 "$script_directory/check_large_requests.py" --history "$output_directory/large.ndjson" \
-  --final-read-file "$output_directory/restarted" "${addresses[@]}" &
-large_process_id=$!
-trap 'kill -KILL "$recorder_process_id" "$api_process_id" "$large_process_id" 2>/dev/null || true' EXIT
+process_ids=()
+for ((index = 0; index < ${#clients[@]}; index += 2)); do
+  python3 "$script_directory/${clients[index]}.py" --history "$output_directory/${clients[index + 1]}.ndjson" \
+    --final-read-file "$output_directory/restarted" "${addresses[@]}" &
+  process_ids+=($!)
+done
+trap 'kill -KILL "${process_ids[@]}" 2>/dev/null || true' EXIT
 wait_until grep --quiet 'Restarting every node' "$bench_log"
-kill "$recorder_process_id" "$api_process_id" "$large_process_id"
+kill "${process_ids[@]}"
 wait_until grep --quiet 'idle seconds' "$bench_log"
 touch "$output_directory/restarted"
-while kill -0 "$recorder_process_id" "$api_process_id" "$large_process_id" 2>/dev/null && kill -0 "$bench_process_id"; do sleep 0.2; done
-python3 "$script_directory/check_history.py" "$output_directory/prefixes.ndjson"
-wait "$api_process_id"
-wait "$large_process_id"
-wait "$bench_process_id"
+while kill -0 "${process_ids[@]}" 2>/dev/null && kill -0 "$bench_process_id"; do sleep 0.2; done
+status=0
+python3 "$script_directory/$checker.py" "$output_directory/${clients[1]}.ndjson" || status=1
+for process_id in "${process_ids[@]}" "$bench_process_id"; do
+  wait "$process_id" || status=1
+done
+exit "$status"

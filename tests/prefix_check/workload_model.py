@@ -11,6 +11,7 @@ from hashlib import shake_128
 from typing import Any, NamedTuple
 
 Json = dict[str, Any]
+HISTOGRAM_INTERVAL_MS = 10_000
 WORDS = [
     "timeout",
     "refused",
@@ -40,6 +41,7 @@ class Writer:
     age_ms: int = 0
     payload_bytes: int = 0
     change_probability: float = 1
+    has_histograms: bool = False
 
     def get_lane_name(self, lane: int) -> str:
         return f"{self.name}x{lane}"
@@ -84,6 +86,11 @@ def create_document(writer: Writer, lane: int, group: int, line: int, batch: int
         trace_id=digest[16:32].hex(),
         payload=digest[32:].hex(),
     )
+
+
+def compute_bucket_weight(timestamp_ms: int) -> int:
+    """A hash of the date histogram's bucket. Its sum over all rows is a checksum of the buckets' counts."""
+    return (timestamp_ms // HISTOGRAM_INTERVAL_MS) ** 3 % 1_000_003
 
 
 def render_source(document: Document, lane_name: str, batch: int) -> str:
