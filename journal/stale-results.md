@@ -39,5 +39,5 @@ sent token require, and no higher than the returned token.
 
 ## Limits
 
-- Cached views of one shard's indexes can differ in sequence number, and the token takes the highest. While the owner is silent, the session's next search then omits the others.
+- A search of 64 indexes or more has no cached fallback, since a cached set can lack buffered rows. It omits a silent owner's shards.
 - When the store suddenly slows by 2 to 3 s, single requests of the first 2 s failed in two of three runs: a bulk with 429, and searches after 8 s without a view. The cause is not known.

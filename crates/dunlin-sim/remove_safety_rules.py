@@ -124,7 +124,7 @@ RULES = [
     Rule(
         "stale-token",
         "views",
-        "view.sequence >= request.session.get_sequence(shard)",
+        "view.sequence >= request.session.get_index_sequence(shard, index.uuid)",
         "true",
         ("Consistency",),
     ),

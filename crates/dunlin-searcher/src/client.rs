@@ -1,5 +1,6 @@
 //! The entry point of searches on every indexer and searcher: resolves indexes and calls a root.
 
+mod stale_replicas;
 mod wide_admission;
 
 use std::sync::{Arc, Weak};
@@ -186,7 +187,7 @@ impl SearchClient {
             }
             // A connection's token may name every shard of the cluster.
             for shard in indexes.iter().flat_map(|index| &index.metadata.shards) {
-                options.session.advance_shard(*shard, session.get_sequence(*shard));
+                options.session.merge_shard(&session, *shard);
             }
             match self.search_indexes(indexes, &pending_versions, &request, &options, start_time).await? {
                 Resolved::Current(mut response) => {
@@ -473,6 +474,10 @@ impl SearchClient {
                 };
                 async move { self.call_root(root, &call).await }
             };
+            if options.session.has_index_sequences() && warm_count.min(roots.len()) > 1 {
+                let calls = roots.iter().take(warm_count).map(call_root).collect();
+                return Box::pin(stale_replicas::select_complete_response(environment, calls)).await;
+            }
             // A searcher that is no replica would have to load all that it searches.
             let has_warm_hedge = warm_count > 1
                 && !is_wide

@@ -113,7 +113,7 @@ pub(crate) struct ShardSearchRequest {
     pub request: Arc<SearchRequest>,
     pub index: Arc<IndexMetadata>,
     pub shard: ShardId,
-    pub minimum_sequence: SequenceNumber,
+    pub session: SessionToken,
     pub requirement: ViewRequirement,
     /// See `BoundRequest`.
     #[serde(with = "dunlin_schema::shared_kinds")]

@@ -96,6 +96,9 @@ pub struct SnapshotPart {
     pub failure: Option<Error>,
     /// Set if the view is not confirmed: the time since it was. Only for `ViewRequirement::Available`.
     pub stale_age: Option<Duration>,
+    /// The sequence number of a cached view with `stale_age`, which can differ from those of the shard's other parts.
+    #[serde(skip)]
+    cached_sequence: Option<SequenceNumber>,
     /// If set, the only ones of `segments` that can change the search's result, in the same order.
     #[serde(skip)]
     pub selected: Option<SegmentList>,
@@ -111,6 +114,7 @@ impl SnapshotPart {
             announced: Vec::new(),
             failure: None,
             stale_age: None,
+            cached_sequence: None,
             selected: None,
         }
     }
@@ -272,10 +276,10 @@ impl ViewCache {
             .iter()
             .map(|(shard, indexes)| self.acquire_shard(*shard, indexes, &request, request_share));
         let (mut snapshot, mut stale_indexes) = (Snapshot::default(), Vec::new());
-        for (shard, outcome) in shards.keys().zip(join_all(checks).await) {
+        for outcome in join_all(checks).await {
             match outcome {
                 Resolved::Current((sequence, parts)) => {
-                    snapshot.sequences.advance_shard(*shard, sequence);
+                    stale::record_sequences(&mut snapshot.sequences, request.indexes, sequence, &parts);
                     snapshot.parts.extend(parts);
                 }
                 Resolved::Stale(indexes) => stale_indexes.extend(indexes),
@@ -374,7 +378,10 @@ impl ViewCache {
             })
         });
         checked.unwrap_or_else(|error| {
-            Resolved::Current(self.create_fallback_parts(shard, indexes, request, &error))
+            Resolved::Current((
+                SequenceNumber(0),
+                self.create_fallback_parts(shard, indexes, request, &error),
+            ))
         })
     }
 

@@ -179,7 +179,7 @@ impl Request<'_> {
         // A higher sequence number is from a view, and the connection's is from an earlier read.
         let is_checked = |&&shard: &&ShardId| {
             let sequence = response.session.get_sequence(shard);
-            response.failures.iter().all(|failure| failure.shard != shard || failure.stale_age.is_some())
+            response.failures.iter().all(|failure| failure.shard != shard)
                 || sequence > requirement.get_sequence(shard)
                 || sequence <= self.session.get_connection_sequence(shard)
         };
@@ -187,7 +187,17 @@ impl Request<'_> {
         let shards: dunlin_core::HashSet<_> =
             response.indexes.iter().flat_map(|index| &index.shards).collect();
         for &shard in shards.into_iter().filter(is_checked) {
-            read.advance_shard(shard, response.session.get_sequence(shard));
+            read.merge_shard(&response.session, shard);
+        }
+        let mut index_uuids = None;
+        for failure in response.failures.iter().filter(|failure| failure.stale_age.is_some()) {
+            let index_uuids: &dunlin_core::HashMap<_, _> = index_uuids.get_or_insert_with(|| {
+                response.indexes.iter().map(|index| (&index.name, index.uuid)).collect()
+            });
+            if let (shard, Some(&index)) = (failure.shard, index_uuids.get(&failure.index_name)) {
+                read.advance_shard(shard, response.session.get_common_sequence(shard));
+                read.advance_index(shard, index, response.session.get_index_sequence(shard, index));
+            }
         }
         self.session.record_search(&read);
         Ok(response)

@@ -61,7 +61,16 @@ impl ClientToken {
 
     fn encode(&self) -> Result<String> {
         let prefix = if self.has_unlisted_searches { UNLISTED_SEARCHES_PREFIX } else { "" };
-        let text = [prefix, self.dependency.get_prefix(), &self.sequences.encode()?].concat();
+        let encode_text = |sequences: &SessionToken| {
+            Result::<_>::Ok([prefix, self.dependency.get_prefix(), &sequences.encode()?].concat())
+        };
+        let mut text = encode_text(&self.sequences)?;
+        if text.len() > MAX_TOKEN_LENGTH && self.sequences.has_index_sequences() {
+            let mut sequences = self.sequences.clone();
+            while text.len() > MAX_TOKEN_LENGTH && sequences.shorten_index_sequences() {
+                text = encode_text(&sequences)?;
+            }
+        }
         match self.dependency {
             _ if text.len() <= MAX_TOKEN_LENGTH => Ok(text),
             Dependency::Searches => Self { has_unlisted_searches: true, ..Self::default() }.encode(),

@@ -121,7 +121,7 @@ impl RootSearch<'_> {
                 request: request.clone(),
                 index: indexes[0].clone(),
                 shard,
-                minimum_sequence: options.session.get_sequence(shard),
+                session: options.session.select_shard(shard),
                 requirement: options.get_view_requirement(),
                 kinds: kinds[0].clone(),
                 first_values_hash: known.get_hash(shard),
@@ -153,7 +153,10 @@ impl RootSearch<'_> {
         for (shard, sequence, stale_age, hit_segments, first_values) in
             ticket.measure_phase(Phase::Leaves, searches).await?
         {
-            session.advance_shard(shard, sequence);
+            match stale_age {
+                Some(_) => session.advance_index(shard, indexes[0].uuid, sequence),
+                None => session.advance_shard(shard, sequence),
+            }
             failures
                 .extend(stale_age.map(|age| ShardFailure::create_stale_view(&indexes[0].name, shard, age)));
             placement.tasks.extend(hit_segments);
@@ -236,19 +239,18 @@ impl SearcherNode {
             request,
             index,
             shard,
-            minimum_sequence,
+            session,
             requirement,
             kinds,
             first_values_hash,
         } = call;
         let kinds = slice::from_ref(kinds);
-        let (indexes, mut session) = (slice::from_ref(index), dunlin_core::SessionToken::default());
+        let indexes = slice::from_ref(index);
         let time_range = compute_time_range(request, indexes, kinds);
-        session.advance_shard(*shard, *minimum_sequence);
         let snapshot_request = SnapshotRequest {
             indexes: &[Arc::new(IndexMetadata { shards: vec![*shard], ..IndexMetadata::clone(index) })],
             start_time: time_range.start,
-            session: &session,
+            session,
             requirement: *requirement,
             may_use_lease: true,
             timeout: SHARD_VIEW_TIMEOUT,

@@ -12,6 +12,7 @@ mod placement;
 mod points_in_time;
 mod progress;
 mod runs;
+mod stale_results;
 mod structure;
 mod surge;
 mod warming;

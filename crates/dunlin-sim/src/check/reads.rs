@@ -211,7 +211,8 @@ impl<'a> Checker<'a> {
             let find_last_write =
                 |sequence| writes.iter().rfind(|applied| applied.position.sequence <= sequence);
             if search.has_failure(&first.index_name, shard) {
-                let (actual, seen) = actual.zip(find_last_write(search.sent_token.get_sequence(shard)))?;
+                let (actual, seen) =
+                    actual.zip(find_last_write(search.sent_token.get_index_sequence(shard, index)))?;
                 return (actual.position.sequence < seen.position.sequence).then(|| {
                     format_violation!(
                         Consistency,

@@ -72,8 +72,8 @@ impl Checker<'_> {
         });
         let lowest = due_writes
             .map(|applied| applied.position.sequence)
-            .fold(search.sent_token.get_sequence(part.shard), SequenceNumber::max);
-        let allowed = lowest..=search.sequences.get_sequence(part.shard);
+            .fold(search.sent_token.get_index_sequence(part.shard, index), SequenceNumber::max);
+        let allowed = lowest..=search.sequences.get_index_sequence(part.shard, index);
         let candidates = list_writes().map(|applied| applied.position.sequence).chain([lowest]);
         (!candidates.filter(|sequence| allowed.contains(sequence)).any(is_state)).then(|| {
             format_violation!(Consistency, "{} has no state in {allowed:?} for {part:?}", search.describe())

@@ -456,7 +456,7 @@ impl IndexSet<'_> {
                     .extend(deleted.into_iter().map(|index| StaleIndex { index, current_version: None })),
                 Err(error) => {
                     has_new_kinds |= shard.view.take().is_some();
-                    (shard.sequence, shard.failure) = (check.session.get_sequence(shard.key.0), Some(error));
+                    (shard.sequence, shard.failure) = (SequenceNumber(0), Some(error));
                 }
             }
             if is_large {

@@ -1,10 +1,12 @@
 //! What a search gets of a shard whose owner gives no view: nothing, or cached views if it allows stale results.
 //!
-//! Invariant: a cached view is used only if its sequence number is at least the session's, and is then labelled.
+//! Invariant: a cached view is used only if its sequence number is at least the session's for its index, and is then
+//! labelled. A stale view advances the session for its index only.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{Error, SequenceNumber, ShardId, Timestamp, format_error};
+use dunlin_core::{Error, SequenceNumber, SessionToken, ShardId, Timestamp, format_error};
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
 
 use super::{CachedView, SnapshotPart, SnapshotRequest, VIEW_SPANS, ViewCache, quantize_start_time};
@@ -13,6 +15,22 @@ use super::{CachedView, SnapshotPart, SnapshotRequest, VIEW_SPANS, ViewCache, qu
 const OWNER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Replaces `OWNER_TIMEOUT` once the shard has given no confirmed view for that long.
 const OUTAGE_OWNER_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Adds one shard's `parts` to `token`. Those that its owner gave are at `owner_sequence`.
+pub(super) fn record_sequences(
+    token: &mut SessionToken,
+    indexes: &[Arc<IndexMetadata>],
+    owner_sequence: SequenceNumber,
+    parts: &[SnapshotPart],
+) {
+    for part in parts {
+        let sequence = part.cached_sequence.unwrap_or(owner_sequence);
+        match part.stale_age {
+            Some(_) => token.advance_index(part.shard, indexes[part.index as usize].uuid, sequence),
+            None => token.advance_shard(part.shard, sequence),
+        }
+    }
+}
 
 impl ViewCache {
     /// The newest cached view of `index` on `shard` that covers the time range and the session of `request`.
@@ -30,7 +48,8 @@ impl ViewCache {
             .filter_map(|start_time| self.views.peek(&(shard, index.uuid, start_time)))
             .max_by_key(|view| (view.sequence, view.check_time))
             .filter(|view| {
-                view.sequence >= request.session.get_sequence(shard) && view.metadata_version <= index.version
+                view.sequence >= request.session.get_index_sequence(shard, index.uuid)
+                    && view.metadata_version <= index.version
             })
     }
 
@@ -55,32 +74,30 @@ impl ViewCache {
         error
     }
 
-    /// The parts of `indexes` after the check of `shard` has failed with `error`, and their highest sequence number.
+    /// The parts of `indexes` after the check of `shard` has failed with `error`.
     pub(super) fn create_fallback_parts(
         &self,
         shard: ShardId,
         indexes: &[u32],
         request: &SnapshotRequest<'_>,
         error: &Error,
-    ) -> (SequenceNumber, Vec<SnapshotPart>) {
+    ) -> Vec<SnapshotPart> {
         let allows_stale = request.requirement == ViewRequirement::Available && error.kind.is_transient();
-        let (now, mut sequence) =
-            (self.environment.get_monotonic_time(), request.session.get_sequence(shard));
+        let now = self.environment.get_monotonic_time();
         let create_part = |&index: &u32| {
             let empty_part = SnapshotPart::from_failure(index, shard, error);
             let view =
                 allows_stale.then(|| self.find_cached_view(shard, &request.indexes[index as usize], request));
             let Some(view) = view.flatten() else { return empty_part };
-            sequence = sequence.max(view.sequence);
             SnapshotPart {
                 segments: view.segments,
                 first_values: view.first_values,
                 failure: None,
                 stale_age: Some(now - view.check_time),
+                cached_sequence: Some(view.sequence),
                 ..empty_part
             }
         };
-        let parts = indexes.iter().map(create_part).collect();
-        (sequence, parts)
+        indexes.iter().map(create_part).collect()
     }
 }
