@@ -39,11 +39,7 @@ pub(crate) fn match_any(should: Vec<Query>) -> Query {
 
 pub(crate) fn add_filter(mut request: SearchRequest, filter: Option<Query>) -> SearchRequest {
     if let Some(filter) = filter {
-        request.query = Query::Bool(BoolQuery {
-            must: vec![request.query],
-            filter: vec![filter],
-            ..BoolQuery::default()
-        });
+        request.add_filter(&filter);
     }
     request
 }

@@ -105,6 +105,22 @@ impl SearchRequest {
         self.needs_term_listing() || list_kinds(&self.aggregations).into_iter().any(is_significance)
     }
 
+    /// Restricts the matches and every background to the rows that `filter` selects.
+    pub fn add_filter(&mut self, filter: &Query) {
+        let restrict_query = |query: &mut Query| {
+            let must = vec![std::mem::replace(query, Query::MatchAll)];
+            *query = Query::Bool(BoolQuery { must, filter: vec![filter.clone()], ..BoolQuery::default() })
+        };
+        restrict_query(&mut self.query);
+        let mut pending = Vec::from_iter(&mut self.aggregations);
+        while let Some(Aggregation { kind, children, .. }) = pending.pop() {
+            pending.extend(children);
+            if let AggregationKind::SignificantTerms(significance) = kind {
+                restrict_query(&mut significance.background_filter)
+            }
+        }
+    }
+
     /// The pass over the matches, then one over each background.
     pub fn create_survey_requests(&self) -> Vec<Self> {
         let create_aggregation =

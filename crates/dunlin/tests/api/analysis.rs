@@ -61,6 +61,13 @@ async fn scores_terms_against_all_times(client: Client) {
         (&result["bg_count"], collect_values(&result["buckets"], "/key")),
         (&json!(8), json!(["a", "c"]))
     );
+    let alias = json!({"filter": {"range": {"day": {"gte": 2}}}});
+    client.fetch_json("PUT /significant/_alias/significant-recent", alias).await;
+    let scores = json!({"significant_terms": {"field": "host"}});
+    let nested = json!({"filter": {"term": {"day": 3}}, "aggs": {"a": scores}});
+    let result = run_aggregation(&client, "significant-recent", nested).await["a"].take();
+    assert_eq!((&result["bg_count"], &result["buckets"][0]["key"]), (&json!(16), &json!("a")));
+    assert_eq!(collect_values(&result["buckets"], "/bg_count"), json!([3]));
     let nested = json!({"terms": {"field": "day"}, "aggs": {"a": {"significant_terms": {"field": "host"}}}});
     let buckets = run_aggregation(&client, "significant", nested).await["buckets"].take();
     assert_eq!(collect_values(&buckets, "/a/buckets/0/key"), json!(["a", "b", "b"]));
