@@ -146,19 +146,11 @@ fn parse_file_name(path: &Path) -> Option<(u64, Option<String>)> {
     Some((number, parts.next().map(|key| percent_decode_str(key).decode_utf8_lossy().into_owned())))
 }
 
-/// Releases up to 0.3.0 would skip the files whose names have a key. They lock a file, and so refuse this directory.
 fn acquire_lock(path: &Path) -> io::Result<File> {
-    let open_and_lock = || {
-        let file = File::open(path)?;
-        file.try_lock()
-            .map_err(|error| io::Error::other(format!("another blob service uses it ({error})")))?;
-        Ok(file)
-    };
-    if path.is_file() {
-        open_and_lock().and_then(|_lock| fs::remove_file(path))?;
-    }
-    fs::create_dir_all(path)?;
-    open_and_lock()
+    // An existing `path` is a file or a directory.
+    let file = File::create_new(path).or_else(|_| File::open(path))?;
+    file.try_lock().map_err(|error| io::Error::other(format!("another blob service uses it ({error})")))?;
+    Ok(file)
 }
 
 impl Storage {

@@ -162,15 +162,10 @@ pub(crate) async fn read_newer_copy(store: &Store, head: &Head) -> Result<Option
     }
 }
 
-/// Whether a release up to 0.3.0, which ignores the copies, has continued a backup from before the upgrade of `copy`.
-pub(crate) fn is_copy_abandoned(copy: &Head, head: &Head) -> bool {
-    head.pre_upgrade_epoch > copy.pre_upgrade_epoch
-}
-
 pub(crate) fn create_older_head_error(copy: &Head) -> Error {
     format_error!(
         Corrupt,
-        "{} is older than {}; overwrite it with that copy, which gives up any writes since a downgrade, or give up the copy's writes by deleting every object under {}",
+        "{} is older than {}; overwrite it with that copy, which gives up any writes that only the head has, or give up the copy's writes by deleting every object under {}",
         layout::format_head_key(copy.shard),
         layout::format_head_copy_key(copy.shard, copy.swap_count),
         layout::format_head_copy_prefix(copy.shard)
@@ -178,14 +173,13 @@ pub(crate) fn create_older_head_error(copy: &Head) -> Error {
 }
 
 /// Replaces the head, if it still is `head` with `etag`, by a newer copy. Returns whether there is such a copy.
-/// If that copy cannot descend from `head`, it only raises the head's swap count. Fails if that cannot be decided.
+/// Fails unless that copy is known to descend from `head`.
 pub(crate) async fn repair_head(node: &Node, head: &Head, etag: Option<&ETag>) -> Result<bool> {
     let Some(etag) = etag else { return Ok(false) };
     let Some(mut copy) = read_newer_copy(&node.store, head).await? else { return Ok(false) };
     let served_epoch = node.membership.get_state().shard_epochs.get(&head.shard).copied();
-    if is_copy_abandoned(&copy, head) {
-        copy = Head { swap_count: copy.swap_count, ..head.clone() };
-    } else if head.pre_upgrade_epoch == head.epoch && served_epoch <= Some(copy.pre_upgrade_epoch) {
+    let is_unupgraded = head.pre_upgrade_epoch == head.epoch && served_epoch <= Some(copy.pre_upgrade_epoch);
+    if is_unupgraded || head.pre_upgrade_epoch > copy.pre_upgrade_epoch {
         return Err(create_older_head_error(&copy));
     }
     copy.swap_count += SKIPPED_SWAP_COUNT;

@@ -23,7 +23,7 @@ use crate::format::manifest::{Manifest, PageCache, fetch_pages, list_page_errors
 use crate::format::mirror::{compute_mirror_id, fetch_intact_object, fetch_required_object};
 use crate::format::redundancy::select_record;
 use crate::format::{compute_split_object, format_object_key};
-use crate::head_copy::{create_older_head_error, is_copy_abandoned, read_newer_copy};
+use crate::head_copy::{create_older_head_error, read_newer_copy};
 use crate::missing_head::{create_missing_head_error, describe_log_trace};
 
 const CONCURRENT_READ_COUNT: usize = 8;
@@ -160,7 +160,6 @@ async fn find_older_heads(store: &Store, heads: &[Head], objects: &[ObjectMetada
         let head = Head::decode(shard, store.get_object(&key).await?.map(|stored| stored.bytes).as_ref())?;
         match (copy, newest_objects.get(&shard)) {
             _ if head.swap_count == 0 => Ok(()),
-            (Some(copy), _) if is_copy_abandoned(&copy, &head) => Ok(()),
             (Some(copy), _) if copy.swap_count > head.swap_count => Err(create_older_head_error(&copy)),
             (_, Some(&(epoch, object_key))) if epoch > head.epoch => Err(format_error!(
                 Corrupt,

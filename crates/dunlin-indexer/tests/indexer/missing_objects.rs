@@ -392,8 +392,7 @@ async fn copy_replaces_a_head_of_an_earlier_release_only_if_the_cluster_has_serv
         let format = dunlin_core::codec::RecordFormat { name: "shard head", magic: *b"DLHD", version: 2 };
         bytes::Bytes::from(format.encode_record(&[1, 1, 1, epoch, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0]).unwrap())
     };
-    for (epoch, is_served, expected_line_count) in [(6, false, Some(0)), (5, false, None), (5, true, Some(3))]
-    {
+    for (epoch, is_served, expected_line_count) in [(6, false, None), (5, false, None), (5, true, Some(3))] {
         let (cluster, index) = (Cluster::start(12, 1, create_short_config()).await, create_index(1, 1));
         let key = layout::format_head_key(ShardId(1));
         cluster.get_node(0).indexer.drain().await;
@@ -403,7 +402,7 @@ async fn copy_replaces_a_head_of_an_earlier_release_only_if_the_cluster_has_serv
         cluster.write_documents(&index, &create_lines(0..3)).await;
         cluster.get_node(owner).indexer.drain().await;
         cluster.store.put_object(&key, vec![encode_old_head(epoch)]).await.unwrap();
-        assert_eq!(verify_store(&cluster.store).await.unwrap().errors.is_empty(), epoch == 6);
+        assert!(!verify_store(&cluster.store).await.unwrap().errors.is_empty());
         cluster.change_state(|state| {
             state.shard_epochs.extend(is_served.then_some((ShardId(1), dunlin_core::Epoch(6))))
         });
