@@ -19,7 +19,7 @@ by about 30%. Each pair is one run before and one after, not alternated, with eq
 | Each row group's dictionary of pods or hosts was merged or hashed | Aggregations read the segment's index of values as one dictionary | 10 M | Counts 19, distinct 45, percentiles 36 | 14, 32, 31 | 2 bytes per row and column |
 | Merges copied and hashed messages, most of which occur once | Merges share blocks. Equal terms are combined once, behind a filter of repeated hashes. | 10 M | 52 | 33 | Up to twice the memory of the distinct terms, and a serial last step |
 
-`compare` then gave 5.40, and 4.98 with a mapping. [The manual](../docs/benchmarks.md#current-figures) has each kind.
+`compare` then gave 5.40, and 4.98 with a mapping. [The manual](../docs/performance.md#efficiency) has each kind.
 
 ## Index builds made new filters slower
 
