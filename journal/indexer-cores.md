@@ -13,3 +13,19 @@ The default budget and the limits on uncommitted and fresh bytes now grow in pro
 
 The guess that the budget alone limits the rate was wrong: most refusals ended, and over half of the cores stayed idle. The next limit was not found.
 The untested candidates are the log's `max_overlapping_bytes` (24 MiB) and `max_unconfirmed_bytes` (32 MiB), the budget for request bodies, and each shard's serial commits.
+
+## Eight cores at c5652622
+
+One run each, on a machine with a load average of 50 to 110. The nodes had a raised priority, but their background threads did not.
+
+| Indexer | Store | Lines/s | Cores used |
+|---|---|--:|--:|
+| 1 core | `cloud` | 152,000 | 1.00 |
+| 8 cores | `cloud` | 318,000 | 2.23 |
+| 8 cores | No latency | 389,000; 334,000 | 2.66; 2.23 |
+
+The ratio is 2.1, against a target of 4. Nothing was changed, since there are two limits:
+
+- **The log, derived.** Above `max_overlapping_bytes` one upload runs at a time. It holds about half of the 32 MiB that may be unconfirmed, and takes 175 ms plus its bytes at 100 MB/s. That gives about 42 MB/s, close to
+  the measured rate. A larger budget would raise acknowledgements above a second, so four times one core needs a slot that is uploaded in parallel parts, which is a new log format.
+- **Commits.** The guess that the log is the only limit was wrong. Without latency, uncommitted writes stayed at their limit of 2.1 GB, and eight shards made 23 commits in 19 s. The busy machine may explain that.
