@@ -34,6 +34,7 @@ pub use strings::{DictionaryId, StringColumn};
 pub use templates::TemplateCodes;
 pub use token_matcher::TokenMatcher;
 pub use value_index::ValueIndex;
+pub(crate) use words::{TOKEN_SEPARATOR, WordEncoder};
 
 /// The discriminants are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -196,6 +196,24 @@ impl<'a> PackedArray<'a> {
         }
     }
 
+    /// The value at each of `indexes`, as an array in `buffer`. Values have at most 4 bytes.
+    pub(crate) fn look_up_all<'b>(&self, indexes: PackedArray, buffer: &'b mut Vec<u8>) -> PackedArray<'b> {
+        fn copy_values<const WIDTH: usize>(values: &PackedArray, indexes: &PackedArray, output: &mut [u8]) {
+            let (values, mut targets) = (*values, output.as_chunks_mut::<WIDTH>().0.iter_mut());
+            indexes.visit_range(0..indexes.len(), |index| {
+                let bytes = values.get(index as u32).to_le_bytes();
+                targets.next().into_iter().for_each(|target| target.copy_from_slice(&bytes[..WIDTH]));
+            });
+        }
+        let width = if self.width <= 2 { 2 } else { 4 };
+        buffer.resize(usize::from(width) * indexes.len() as usize, 0);
+        match width {
+            2 => copy_values::<2>(self, &indexes, buffer),
+            _ => copy_values::<4>(self, &indexes, buffer),
+        }
+        PackedArray::new(buffer, indexes.len(), width)
+    }
+
     /// The indexes whose value is in `low..=high`. The result is only complete within `indexes`.
     pub fn match_range(&self, indexes: Range<u32>, low: u64, high: u64) -> Bitmap {
         let high = high.min(self.mask);

@@ -7,15 +7,13 @@ use dunlin_core::{HashMap, check_step};
 
 use super::{HeapSize, IndexReader, IndexSource, PackedCodes, RowFilter};
 use crate::analyzer::{convert_to_str, has_digit};
+use crate::column::{TOKEN_SEPARATOR, WordEncoder};
 use crate::interner::{Interner, StringList, invert_permutation};
 use crate::packed::{Offsets, StringTable, find_partition_point};
 use crate::{
     ColumnId, ColumnInfo, Number, PackedArray, ReadResult, RowGroup, StringColumn, ValueIndex, ValueType,
 };
 
-/// No UTF-8 text has these bytes.
-const TOKEN_SEPARATOR: u8 = 0xff;
-const TOKEN_WITH_DIGIT: u8 = 0xfe;
 /// A dictionary of strings may have this many bytes for each row, in addition to `MIN_DICTIONARY_BYTES`.
 const DICTIONARY_BYTES_PER_ROW: usize = 2;
 const MIN_DICTIONARY_BYTES: usize = 64 << 10;
@@ -61,12 +59,17 @@ fn decode_number(bits: u64, value_type: ValueType) -> Number {
     }
 }
 
-/// Collects an id for each source row, group by group.
+/// Collects an id for each source row, group by group. A row is only copied: ids are found and counted by stored code.
 #[derive(Default)]
 struct RowIds {
+    /// By source row, an index of `ids`, or `NO_ID`.
+    id_indexes: Vec<u32>,
+    /// By the stored codes of all groups.
     ids: Vec<u32>,
+    /// By id.
+    row_counts: Vec<u32>,
     /// By the stored code of the current group.
-    known_ids: Vec<u32>,
+    code_counts: Vec<u32>,
 }
 
 impl RowIds {
@@ -75,25 +78,25 @@ impl RowIds {
         reader: &IndexReader,
         column: ColumnInfo,
         mut add_group: impl FnMut(&mut Self, RowGroup, ColumnId) -> ReadResult<bool>,
-    ) -> ReadResult<Option<Vec<u32>>> {
+    ) -> ReadResult<Option<Self>> {
         let mut rows = Self::default();
-        rows.ids.reserve_exact(reader.get_row_count() as usize);
+        rows.id_indexes.reserve_exact(reader.get_row_count() as usize);
         let visit_group = |group: RowGroup<'_>, first_row: u32, id| {
-            rows.ids.resize(first_row as usize, NO_ID);
+            rows.id_indexes.resize(first_row as usize, NO_ID);
             let is_added = add_group(&mut rows, group, id)?;
             // An interrupted step may have truncated the group's tokens, so this check must be due.
             check_step(usize::MAX >> 1)?;
-            Ok(is_added)
+            Ok(is_added && rows.id_indexes.len() <= (first_row + group.get_row_count()) as usize)
         };
         if !reader.source.visit_groups(column, |_| true, visit_group)? {
             return Ok(None);
         }
-        rows.ids.resize(reader.get_row_count() as usize, NO_ID);
-        Ok(Some(rows.ids))
+        rows.id_indexes.resize(reader.get_row_count() as usize, NO_ID);
+        Ok(Some(rows))
     }
 
-    /// Calls `find_id(value index)` once for each distinct code of `stored`, or without it for each value. Returns
-    /// false if a row may have several values.
+    /// Calls `find_id` once with each distinct code of `stored`, or without it with each value index. Returns false if a
+    /// row may have several values, or the column is malformed.
     #[inline(always)]
     fn append_values(
         &mut self,
@@ -101,29 +104,35 @@ impl RowIds {
         stored: Option<(PackedArray, u32)>,
         mut find_id: impl FnMut(u32) -> u32,
     ) -> bool {
-        if value_index.may_be_multi_valued() {
+        let (start, first_index) = (self.id_indexes.len(), self.ids.len() as u32);
+        let value_count = value_index.get_value_count();
+        self.code_counts.clear();
+        if let Some((codes, code_count)) = stored {
+            self.code_counts.resize(code_count as usize, 0);
+            codes.count_values(0..value_count, &mut self.code_counts);
+            codes.decode_u32(0..value_count, &mut self.id_indexes);
+            self.id_indexes[start..].iter_mut().for_each(|index| *index = index.wrapping_add(first_index));
+        } else {
+            self.code_counts.resize(value_count as usize, 1);
+            self.id_indexes.extend(first_index..first_index + value_count);
+        }
+        if value_index.may_be_multi_valued() || self.code_counts.iter().sum::<u32>() != value_count {
             return false;
         }
-        let (start, values) = (self.ids.len(), 0..value_index.get_value_count());
-        if let Some((codes, code_count)) = stored {
-            codes.decode_u32(values, &mut self.ids);
-            self.known_ids.clear();
-            self.known_ids.resize(code_count as usize + 1, NO_ID);
-            for (index, id) in self.ids[start..].iter_mut().enumerate() {
-                let known_id = &mut self.known_ids[(*id).min(code_count) as usize];
-                if *known_id == NO_ID {
-                    *known_id = find_id(index as u32);
-                }
-                *id = *known_id;
+        for (code, &row_count) in (0..).zip(&self.code_counts) {
+            let id = if row_count > 0 { find_id(code) } else { NO_ID };
+            self.ids.push(id);
+            if row_count > 0 {
+                self.row_counts.resize(self.row_counts.len().max(id as usize + 1), 0);
+                self.row_counts[id as usize] += row_count;
             }
-        } else {
-            self.ids.extend(values.map(find_id));
         }
         if !value_index.is_dense() {
-            let mut value_ids = self.ids.split_off(start).into_iter();
+            let mut indexes = self.id_indexes.split_off(start).into_iter();
             let rows = value_index.match_exists();
-            self.ids.resize(start + rows.len() as usize, NO_ID);
-            rows.visit_ones(|row| self.ids[start + row as usize] = value_ids.next().unwrap_or(NO_ID));
+            self.id_indexes.resize(start + rows.len() as usize, NO_ID);
+            rows.visit_ones(|row| self.id_indexes[start + row as usize] = indexes.next().unwrap_or(NO_ID));
+            return rows.count_ones() == value_count;
         }
         true
     }
@@ -136,34 +145,38 @@ fn is_within_size_limit(interner: &Interner, reader: &IndexReader) -> bool {
 
 impl CodedColumn {
     /// `order` lists the ids of `row_ids` by their code. The dictionary is left empty.
-    fn from_ids((source, slot): (IndexSource, u16), row_ids: Vec<u32>, order: &[u32]) -> Self {
-        let (mut codes_by_id, entry_count) = (invert_permutation(order), order.len() as u32);
-        codes_by_id.push(entry_count);
-        let mut row_counts_below = vec![0; order.len() + 2];
-        let convert_id = |id: u32| {
-            let code = codes_by_id[id.min(entry_count) as usize];
-            row_counts_below[code as usize + 1] += 1;
-            code
-        };
-        let counts = (row_ids.len(), entry_count + 1);
+    fn from_ids((source, slot): (IndexSource, u16), row_ids: RowIds, order: &[u32]) -> Self {
+        let RowIds { id_indexes, ids: mut codes_by_index, row_counts, .. } = row_ids;
+        let (codes_by_id, entry_count) = (invert_permutation(order), order.len() as u32);
+        let convert_id = |id: u32| codes_by_id.get(id as usize).copied().unwrap_or(entry_count);
+        codes_by_index.iter_mut().for_each(|id| *id = convert_id(*id));
+        let mut row_counts_below = Vec::with_capacity(order.len() + 2);
+        row_counts_below.push(0);
+        row_counts_below.extend(order.iter().map(|&id| row_counts[id as usize]));
+        row_counts_below.push(id_indexes.len() as u32 - row_counts.iter().sum::<u32>());
+        let codes_by_index = &codes_by_index[..];
+        let convert_index =
+            move |index: u32| codes_by_index.get(index as usize).copied().unwrap_or(entry_count);
+        let counts = (id_indexes.len(), entry_count + 1);
         let codes = match source {
             IndexSource::Segment(..) => {
-                PackedCodes::from_parts([(0, &row_ids[..])].into_iter(), counts, convert_id)
+                PackedCodes::from_parts([(0, &id_indexes[..])].into_iter(), counts, convert_index)
             }
             IndexSource::Run(layout, _) => {
-                PackedCodes::from_parts(layout.split_values(&row_ids), counts, convert_id)
+                PackedCodes::from_parts(layout.split_values(&id_indexes), counts, convert_index)
             }
         };
         let frequent = (0..).zip(&row_counts_below[1..]).max_by_key(|(_, row_count)| **row_count);
-        let dominant_code =
-            frequent.filter(|(_, row_count)| **row_count as usize > row_ids.len() / 3).map(|(code, _)| code);
+        let dominant_code = frequent
+            .filter(|(_, row_count)| **row_count as usize > id_indexes.len() / 3)
+            .map(|(code, _)| code);
         (1..row_counts_below.len()).for_each(|code| row_counts_below[code] += row_counts_below[code - 1]);
         let (strings, string_offsets, numbers) = Default::default();
         let value_type = ValueType::String;
         Self { slot, strings, string_offsets, numbers, value_type, codes, row_counts_below, dominant_code }
     }
 
-    fn from_strings(target: (IndexSource, u16), row_ids: Vec<u32>, strings: &StringList) -> Self {
+    fn from_strings(target: (IndexSource, u16), row_ids: RowIds, strings: &StringList) -> Self {
         let order = strings.sort_ids();
         let mut column = Self::from_ids(target, row_ids, &order);
         column.strings.bytes.reserve_exact(strings.bytes.len());
@@ -190,8 +203,8 @@ impl CodedColumn {
             Ok(group.read_strings(id)?.is_none_or(|strings| {
                 let Some(ordinals) = strings.get_ordinals() else { return false };
                 let stored = Some((ordinals, strings.get_entry_count()));
-                rows.append_values(strings.get_value_index(), stored, |index| {
-                    interner.intern(strings.get_entry_bytes(strings.get_ordinal(index), &mut buffer))
+                rows.append_values(strings.get_value_index(), stored, |ordinal| {
+                    interner.intern(strings.get_entry_bytes(ordinal, &mut buffer))
                 }) && is_within_size_limit(&interner, reader)
             }))
         })?;
@@ -204,9 +217,14 @@ impl CodedColumn {
             Ok(group.read_numbers(id)?.is_none_or(|numbers| {
                 let stored = (numbers.get_max_key() < group.get_row_count().into())
                     .then(|| (numbers.get_keys(), numbers.get_max_key() as u32 + 1));
-                rows.append_values(numbers.get_value_index(), stored, |index| {
+                rows.append_values(numbers.get_value_index(), stored, |code| {
+                    let number = if stored.is_some() {
+                        numbers.decode_key(code.into())
+                    } else {
+                        numbers.get_number(code)
+                    };
                     let next_id = ids.len() as u32;
-                    *ids.entry(encode_number(numbers.get_number(index))).or_insert(next_id)
+                    *ids.entry(encode_number(number)).or_insert(next_id)
                 })
             }))
         })?;
@@ -227,24 +245,15 @@ impl CodedColumn {
         column: ColumnInfo,
         slot: u16,
     ) -> ReadResult<Option<Self>> {
-        let (mut interner, mut buffer, mut sequence) = (Interner::default(), Vec::new(), Vec::new());
-        let mut codes = Vec::new();
+        let (mut interner, mut codes) = (Interner::default(), Vec::new());
         let row_ids = RowIds::collect_groups(reader, column, |rows, group, id| {
             Ok(group.read_strings_without_variables(id)?.is_none_or(|strings| {
+                let (stored, mut words) =
+                    (strings.compute_word_codes(&mut codes), WordEncoder::new(&strings));
                 !strings.has_stale_tokens()
-                    && rows.append_values(
-                        strings.get_value_index(),
-                        strings.compute_word_codes(&mut codes),
-                        |index| {
-                            sequence.clear();
-                            sequence.push(TOKEN_SEPARATOR);
-                            strings.visit_words(strings.get_ordinal(index), &mut buffer, |word| {
-                                sequence.extend_from_slice(word.unwrap_or(&[TOKEN_WITH_DIGIT]));
-                                sequence.push(TOKEN_SEPARATOR);
-                            });
-                            interner.intern(&sequence)
-                        },
-                    )
+                    && rows.append_values(strings.get_value_index(), stored, |code| {
+                        interner.intern(words.encode_words(code))
+                    })
                     && is_within_size_limit(&interner, reader)
             }))
         })?;
