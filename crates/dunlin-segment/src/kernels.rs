@@ -93,6 +93,20 @@ pub(crate) fn append_ones(words: &[u64], first: u32, output: &mut Vec<u32>) -> b
     false
 }
 
+/// Removes the pairs of `labels` and `rows` that have `label`, and appends their rows to `output`. Keeps every order.
+/// Returns false, having changed nothing, if the CPU has no instruction for it.
+#[allow(unused_variables, unreachable_code, clippy::ptr_arg)]
+pub fn extract_labelled_rows(
+    label: u32,
+    labels: &mut Vec<u32>,
+    rows: &mut Vec<u32>,
+    output: &mut Vec<u32>,
+) -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return x86::extract_labelled_rows(x86::detect_level(), label, labels, rows, output);
+    false
+}
+
 /// Appends `(base + key * step) / divisor` for each of `keys`, which are below 2^31.
 #[allow(unreachable_code)]
 pub(crate) fn convert_keys(keys: &[u32], linear_form: [f64; 3], output: &mut Vec<f64>) {
@@ -102,12 +116,24 @@ pub(crate) fn convert_keys(keys: &[u32], linear_form: [f64; 3], output: &mut Vec
 }
 
 #[inline(always)]
-fn convert_keys_portably(keys: &[u32], [base, step, divisor]: [f64; 3], output: &mut Vec<f64>) {
-    let start = output.len();
-    output.resize(start + keys.len(), 0.0);
-    for (value, &key) in output[start..].iter_mut().zip(keys) {
-        *value = (base + f64::from(key as i32) * step) / divisor;
+fn convert_keys_portably(keys: &[u32], linear_form: [f64; 3], output: &mut Vec<f64>) {
+    convert_keys_with(keys, linear_form, output, |dividend| dividend / linear_form[2]);
+}
+
+#[inline(always)]
+fn convert_keys_with(
+    keys: &[u32],
+    [base, step, divisor]: [f64; 3],
+    output: &mut Vec<f64>,
+    divide: impl Fn(f64) -> f64,
+) {
+    output.reserve(keys.len());
+    for (value, &key) in output.spare_capacity_mut().iter_mut().zip(keys) {
+        let dividend = base + f64::from(key as i32) * step;
+        value.write(if divisor == 1.0 { dividend } else { divide(dividend) });
     }
+    // SAFETY: the loop has initialized one reserved element for each key.
+    unsafe { output.set_len(output.len() + keys.len()) };
 }
 
 /// Appends a word for each 64 values. `low <= high`, and both fit the width of `array`.

@@ -58,6 +58,7 @@ pub use index::{
     CodedColumn, ColumnStatistics, ExactValue, IndexAccess, IndexBudget, IndexReader, IndexSource,
     LetterPairs, MAX_INDEXED_ROWS, RowFilter, RunLayout, RunSegments, SegmentIndexes, SegmentVisitor,
 };
+pub use kernels::extract_labelled_rows;
 pub use minute_counts::{CountedValue, MINUTE_MILLISECONDS, MinuteCounts};
 pub use packed::PackedArray;
 pub use raw_members::{decode_raw_key, list_first_raw_members, list_raw_members};

@@ -10,11 +10,12 @@ use dunlin_segment::{Bitmap, DictionaryId};
 use hashbrown::HashTable;
 
 use super::dates::list_bucket_runs;
-use super::group::{FieldUsage, GroupReader, StoredColumn, ValueColumn, gather_floats};
+use super::group::{FieldUsage, GroupReader, StoredColumn, ValueColumn, gather_dense_codes, gather_floats};
 use super::key_selection::{KeySelection, find_candidate_rows};
 use super::partition::Partition;
 use super::rows::Rows;
 use super::term_counter::TermCounter;
+use super::value_hashes::get_unshared_integer_keys;
 use crate::conversion::Conversion;
 use crate::partial::{PartialAggregation, PartialStats};
 use crate::plan::aggregation::{KeySource, KeyTransform};
@@ -32,7 +33,7 @@ pub(crate) const EXCLUDED: u32 = u32::MAX - 2;
 const WORK_PER_KEY: usize = 64;
 
 /// Sorting one row by its key costs about as much as scanning the codes of this many, with the children's passes.
-const SCANNED_ROWS_PER_SORTED_ROW: u32 = 48;
+const SCANNED_ROWS_PER_SORTED_ROW: u32 = 16;
 /// The search for frequent keys ends after this many that were not worth their scan.
 const MAX_RARE_KEY_COUNT: u32 = 2;
 
@@ -268,6 +269,8 @@ impl<'a> KeyReader<'a> {
                 partition.rows.clear();
                 if needs_rows {
                     rows.append_to(&mut partition.rows);
+                    partition
+                        .extract_frequent_labels(|code, part| visit_code(code, part.len() as u32, part))?;
                 }
                 return partition.visit_parts(label_count, visit_code);
             }
@@ -395,20 +398,35 @@ impl<'a> KeyReader<'a> {
             }
             _ => return self.split_rows(rows, true, partition, visit).map(|()| 0),
         };
+        let mut visit_code = |code, part: &[u32]| match table.intern_row_code(
+            source,
+            column,
+            &mut self.code_maps[0].ids,
+            code,
+        ) {
+            EXCLUDED => Ok(()),
+            id => visit(id, part.len() as u32, part),
+        };
         partition.clear();
-        column.gather_codes(rows, &mut partition.rows, &mut partition.labels);
+        let integer_keys = get_unshared_integer_keys(column);
+        match integer_keys {
+            Some(keys) => gather_dense_codes(keys, rows, &mut partition.rows, &mut partition.labels),
+            None => column.gather_codes(rows, &mut partition.rows, &mut partition.labels),
+        }
         partition.rows.clear();
         rows.append_to(&mut partition.rows);
+        if integer_keys.is_some() {
+            // The code of a dense column without shared codes is the row.
+            partition.extract_frequent_labels(|_, part| visit_code(part[0], part))?;
+            partition.labels.clone_from(&partition.rows);
+        } else if column.has_shared_codes() {
+            partition.extract_frequent_labels(&mut visit_code)?;
+        }
         let row_count = partition.rows.len();
         let selection = self.selection.get_or_insert_with(|| Box::new(KeySelection::new(path_hashes)));
         selection.retain_selected_rows(column, parent_hash, partition);
         let skipped_count = (row_count - partition.rows.len()) as u32;
-        partition.visit_parts(column.code_count as usize + 1, |code, row_count, part| {
-            match table.intern_row_code(source, column, &mut self.code_maps[0].ids, code) {
-                EXCLUDED => Ok(()),
-                id => visit(id, row_count, part),
-            }
-        })?;
+        partition.visit_parts(column.code_count as usize + 1, |code, _, part| visit_code(code, part))?;
         Ok(skipped_count)
     }
 

@@ -10,7 +10,7 @@ use super::value_hashes::{
 };
 use crate::Value;
 use crate::conversion::Conversion;
-use crate::partial::{DistinctCollector, PartialAggregation, PartialStats, QuantileSketch, RankCounts};
+use crate::partial::{DistinctSketch, PartialAggregation, PartialStats, QuantileSketch, RankCounts};
 use crate::plan::aggregation::MetricKind;
 use crate::plan::field::ValueField;
 
@@ -21,7 +21,7 @@ pub(crate) enum MetricState {
     Stats(PartialStats),
     Quantiles(Box<QuantileSketch>),
     Ranks(RankCounts),
-    Distinct(DistinctCollector),
+    Distinct(DistinctSketch),
 }
 
 impl MetricState {
@@ -30,7 +30,7 @@ impl MetricState {
             MetricKind::Count | MetricKind::Stats { .. } => Self::Stats(PartialStats::default()),
             MetricKind::Quantiles => Self::Quantiles(Box::default()),
             MetricKind::Ranks { .. } => Self::Ranks(RankCounts::default()),
-            MetricKind::Distinct => Self::Distinct(DistinctCollector::default()),
+            MetricKind::Distinct => Self::Distinct(DistinctSketch::default()),
         }
     }
 
@@ -39,7 +39,7 @@ impl MetricState {
             Self::Stats(_) => 0,
             Self::Ranks(counts) => counts.get_heap_size(),
             Self::Quantiles(sketch) => sketch.get_heap_size(),
-            Self::Distinct(collector) => collector.get_heap_size(),
+            Self::Distinct(sketch) => sketch.get_heap_size(),
         }
     }
 
@@ -48,7 +48,7 @@ impl MetricState {
             Self::Stats(stats) => PartialAggregation::Stats(stats),
             Self::Quantiles(sketch) => PartialAggregation::Quantiles(sketch),
             Self::Ranks(counts) => PartialAggregation::Ranks(counts),
-            Self::Distinct(collector) => PartialAggregation::Distinct(collector.into_sketch()),
+            Self::Distinct(sketch) => PartialAggregation::Distinct(sketch.into_compact()),
         }
     }
 }
@@ -131,9 +131,9 @@ impl<'a> MetricReader<'a> {
                     self.visit_numbers(rows, missing_count, |numbers| counts.add_values(thresholds, numbers));
                 }
             }
-            MetricState::Distinct(collector) => {
-                self.collect_hashes(rows, collector);
-                collector.add_hashes(
+            MetricState::Distinct(sketch) => {
+                self.collect_hashes(rows, sketch);
+                sketch.add_hashes(
                     self.missing.filter(|_| missing_count > 0).map(Value::compute_hash).as_slice(),
                 );
             }
@@ -265,13 +265,13 @@ impl<'a> MetricReader<'a> {
         has_dates
     }
 
-    fn collect_hashes(&mut self, rows: Rows, collector: &mut DistinctCollector) {
+    fn collect_hashes(&mut self, rows: Rows, sketch: &mut DistinctSketch) {
         let Self { codes, hashes, .. } = self;
         for (column, (_, code_hashes)) in self.columns.iter().zip(&mut self.code_hashes) {
             if has_unshared_integers(column) {
                 gather_row_integers(column, rows, [&mut self.indexes, codes], hashes);
                 hash_integers(hashes);
-                collector.add_hashes(hashes);
+                sketch.add_hashes(hashes);
                 continue;
             }
             codes.clear();
@@ -286,7 +286,7 @@ impl<'a> MetricReader<'a> {
             hashes.clear();
             code_hashes.append_hashes(column, codes, hashes);
             hashes.retain(|&hash| hash != MISSING_HASH);
-            collector.add_hashes(hashes);
+            sketch.add_hashes(hashes);
         }
     }
 }

@@ -1,12 +1,18 @@
 //! Counts or splits rows by small integer labels, with buffers that are reused between calls.
 
 use dunlin_core::Result;
+use dunlin_segment::extract_labelled_rows;
 
 use super::keys::RowKey;
 
 /// With few labels, neighbours often increment the same counter and wait for each other's store. Separate
 /// counters for every fourth row avoid that, and pay off from this many rows.
 const MIN_INTERLEAVED_ROW_COUNT: usize = 1_024;
+
+/// Sorting one row costs about as much as scanning the labels of this many.
+const SCANNED_LABELS_PER_SORTED_ROW: usize = 32;
+/// The extraction ends after this many labels that were not worth their scan.
+const MAX_RARE_LABEL_COUNT: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Partition {
@@ -17,6 +23,7 @@ pub(crate) struct Partition {
     counts: Vec<u32>,
     distinct_labels: Vec<u32>,
     sorted_rows: Vec<u32>,
+    extracted_rows: Vec<u32>,
 }
 
 impl Partition {
@@ -87,6 +94,25 @@ impl Partition {
         distinct_labels.truncate(distinct_count);
     }
 
+    /// Calls `visit(label, rows)` for labels that have a large share of the rows, and removes those rows.
+    pub fn extract_frequent_labels(
+        &mut self,
+        mut visit: impl FnMut(u32, &[u32]) -> Result<()>,
+    ) -> Result<()> {
+        let (mut part, mut rare_label_count) = (std::mem::take(&mut self.extracted_rows), 0);
+        // The first label is a sample, so frequent labels tend to come first.
+        while rare_label_count < MAX_RARE_LABEL_COUNT
+            && let Some(&label) = self.labels.first()
+            && extract_labelled_rows(label, &mut self.labels, &mut self.rows, &mut part)
+        {
+            rare_label_count += u32::from(part.len() * SCANNED_LABELS_PER_SORTED_ROW < self.rows.len());
+            visit(label, &part)?;
+            part.clear();
+        }
+        self.extracted_rows = part;
+        Ok(())
+    }
+
     /// Calls `visit(label, row count, rows)` for each label that occurs.
     pub fn visit_parts(
         &mut self,
@@ -97,7 +123,7 @@ impl Partition {
             return Ok(());
         }
         self.count_labels(label_count);
-        let Self { labels, rows, counts, distinct_labels, sorted_rows } = self;
+        let Self { labels, rows, counts, distinct_labels, sorted_rows, .. } = self;
         if rows.is_empty() {
             return distinct_labels
                 .iter()

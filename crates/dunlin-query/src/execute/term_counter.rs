@@ -222,6 +222,7 @@ impl<'a> TermCounter<'a> {
 
     pub fn into_results(mut self, source: &KeySource) -> (PartialAggregation, Vec<OtherBucket>) {
         self.flush_counts(source);
+        self.integers.finish_keys();
         let terms = (!self.terms.is_empty()).then_some(PartialAggregation::TermCounts(self.terms));
         let integers =
             (!self.integers.is_empty()).then(|| PartialAggregation::IntegerCounts(Box::new(self.integers)));

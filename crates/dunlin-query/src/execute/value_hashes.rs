@@ -1,6 +1,6 @@
 //! Computes [`Value::compute_hash`] for the values of a column: in bulk for integers, and otherwise once per code.
 
-use dunlin_segment::{Number, NumberColumn, ValueType};
+use dunlin_segment::{Number, NumberColumn, PackedArray, ValueType};
 use multiversion::multiversion;
 
 use super::group::{StoredColumn, ValueColumn, gather_dense_codes};
@@ -30,6 +30,13 @@ pub(super) fn has_unshared_integers(column: &ValueColumn) -> bool {
     has_only_integers(column) && !column.has_shared_codes()
 }
 
+/// The stored key of each row, if `column` [`has_unshared_integers`], each row has one value, and keys fit 32 bits.
+pub(super) fn get_unshared_integer_keys<'a>(column: &ValueColumn<'a>) -> Option<PackedArray<'a>> {
+    let StoredColumn::Numbers(numbers) = &column.stored else { return None };
+    let is_narrow = numbers.get_value_index().is_dense() && numbers.get_max_key() <= u32::MAX.into();
+    (is_narrow && has_unshared_integers(column)).then(|| numbers.get_keys())
+}
+
 /// For a column that [`has_unshared_integers`]: replaces `output` with the bits of the value of each of `codes`.
 pub(super) fn gather_integers(column: &ValueColumn, codes: &[u32], output: &mut Vec<u64>) {
     output.clear();
@@ -55,7 +62,6 @@ pub(super) fn gather_row_integers(
     }
     gather_dense_codes(numbers.get_keys(), rows, row_buffer, keys);
     let (base, step) = get_base_and_step(numbers);
-    output.clear();
     output.resize(keys.len(), 0);
     decode_keys(keys, base, step, output);
 }

@@ -8,39 +8,75 @@
 use std::borrow::Cow;
 
 use dunlin_core::{HashMap, is_step_interrupted};
+use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 
 use super::{PartialBucket, TermOrder, select_terms};
+use crate::value::hash_integer;
 use crate::{BucketKey, SortOrder, Value};
 
 /// The array then takes at most about four times the memory of the map.
-const MAX_SLOTS_PER_KEY: u64 = 32;
+const MAX_SLOTS_PER_KEY: u64 = 128;
 /// 64 MiB.
-const MAX_SLOT_COUNT: u64 = 1 << 24;
+const MAX_SLOT_COUNT: u64 = 1 << 26;
 const MIN_DENSE_KEY_COUNT: usize = 1_024;
-const SLOTS_PER_BLOCK: usize = 256;
-/// Keys are listed if over half of the first this many are distinct.
+const SLOTS_PER_BLOCK: usize = 64;
+/// What a slot passes to the map when it overflows.
+const SLOT_CARRY: u64 = 1 << u8::BITS;
+/// Keys stay listed if over half of the first this many are distinct.
 const SAMPLED_KEY_COUNT: usize = 4_096;
-/// 2 MiB.
-const MAX_PENDING_KEY_COUNT: usize = 1 << 18;
+const MAX_JOINED_KEY_COUNT: usize = 32_768;
+const MAX_PENDING_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct IntegerCounts {
     first_key: i64,
-    /// The counts of consecutive keys from `first_key`.
-    dense_counts: Vec<u32>,
+    /// The counts of consecutive keys from `first_key`. With one byte each, a million fit the second-level cache.
+    dense_counts: Vec<u8>,
     /// The keys outside `dense_counts`, and the counts that would overflow it.
     sparse_counts: HashMap<i64, u64>,
-    /// The bits of keys that are not counted yet.
-    pending_keys: Vec<u64>,
-    /// The number of keys that [`Self::add_keys`] has counted, up to [`SAMPLED_KEY_COUNT`].
-    #[serde(skip)]
-    sampled_key_count: usize,
+    /// The keys that are not counted yet, in two widths.
+    narrow_keys: Vec<i32>,
+    wide_keys: Vec<i64>,
+}
+
+/// Whether about half of `keys` or more are distinct.
+fn has_mostly_distinct_keys(keys: impl Iterator<Item = i64>) -> bool {
+    let (mut is_seen, mut key_count) = ([false; 4 * SAMPLED_KEY_COUNT], 0);
+    for key in keys.take(SAMPLED_KEY_COUNT) {
+        is_seen[(hash_integer(key) % is_seen.len() as u64) as usize] = true;
+        key_count += 1;
+    }
+    let count_seen = |block: &[bool]| usize::from(block.iter().map(|&flag| u8::from(flag)).sum::<u8>());
+    is_seen.chunks(128).map(count_seen).sum::<usize>() * 9 > key_count * 4
+}
+
+/// Sets `output` to the low halves of `keys`, and returns whether they are the whole keys.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn narrow_keys(keys: &[u64], output: &mut [i32]) -> bool {
+    let mut high_bits = 0;
+    for (narrow_key, &key) in output.iter_mut().zip(keys) {
+        *narrow_key = key as i32;
+        high_bits |= key.wrapping_add(1 << 31);
+    }
+    high_bits >> 32 == 0
+}
+
+fn list_keys<'a>(narrow_keys: &'a [i32], wide_keys: &'a [i64]) -> impl Iterator<Item = i64> + Clone + 'a {
+    narrow_keys.iter().map(|&key| key.into()).chain(wide_keys.iter().copied())
 }
 
 impl IntegerCounts {
     pub fn is_empty(&self) -> bool {
-        self.dense_counts.is_empty() && self.sparse_counts.is_empty()
+        !self.has_counts() && self.count_pending_keys() == 0
+    }
+
+    fn has_counts(&self) -> bool {
+        !self.dense_counts.is_empty() || !self.sparse_counts.is_empty()
+    }
+
+    fn count_pending_keys(&self) -> usize {
+        self.narrow_keys.len() + self.wide_keys.len()
     }
 
     #[inline(always)]
@@ -53,7 +89,7 @@ impl IntegerCounts {
     fn add_dense_count(&mut self, key: i64, count: u64) -> bool {
         let index = self.get_slot_index(key);
         self.dense_counts.get_mut(index).is_some_and(|slot| {
-            u32::try_from(count.saturating_add((*slot).into())).map(|sum| *slot = sum).is_ok()
+            u8::try_from(count.saturating_add((*slot).into())).map(|sum| *slot = sum).is_ok()
         })
     }
 
@@ -69,48 +105,58 @@ impl IntegerCounts {
 
     /// Adds 1 to the count of each of `keys`, which are the bits of integers.
     pub fn add_keys(&mut self, keys: &[u64]) {
-        let (sample, others) = keys.split_at(keys.len().min(SAMPLED_KEY_COUNT - self.sampled_key_count));
-        self.sampled_key_count += sample.len();
-        self.count_keys(sample);
-        if !self.dense_counts.is_empty() || self.sparse_counts.len() <= SAMPLED_KEY_COUNT / 2 {
-            return self.count_keys(others);
+        let (old_count, start) = (self.count_pending_keys(), self.narrow_keys.len());
+        self.narrow_keys.resize(start + keys.len(), 0);
+        if !narrow_keys(keys, &mut self.narrow_keys[start..]) {
+            self.narrow_keys.truncate(start);
+            self.wide_keys.extend(keys.iter().map(|&bits| bits as i64));
         }
-        self.pending_keys.extend_from_slice(others);
-        if self.pending_keys.len() > MAX_PENDING_KEY_COUNT {
-            self.count_pending_keys();
+        let has_sample = (old_count + 1..=self.count_pending_keys()).contains(&SAMPLED_KEY_COUNT);
+        if self.has_counts()
+            || size_of_val(&self.narrow_keys[..]) + size_of_val(&self.wide_keys[..]) > MAX_PENDING_BYTES
+            || has_sample && !has_mostly_distinct_keys(list_keys(&self.narrow_keys, &self.wide_keys))
+        {
+            self.flush_pending_keys();
         }
     }
 
-    fn count_keys(&mut self, keys: &[u64]) {
+    /// Ends a sequence of [`Self::add_keys`].
+    pub fn finish_keys(&mut self) {
+        if (1..SAMPLED_KEY_COUNT).contains(&self.count_pending_keys())
+            && !has_mostly_distinct_keys(list_keys(&self.narrow_keys, &self.wide_keys))
+        {
+            self.flush_pending_keys();
+        }
+    }
+
+    fn count_keys<Key: Copy + Into<i64>>(&mut self, mut keys: &[Key]) {
+        let list_keys = || keys.iter().map(|&key| key.into());
         if self.dense_counts.is_empty()
             && keys.len() > SAMPLED_KEY_COUNT
-            && self.sparse_counts.len() > SAMPLED_KEY_COUNT / 2
+            && has_mostly_distinct_keys(list_keys())
         {
-            self.try_extend_array(keys, keys.len());
+            self.try_extend_array(list_keys(), keys.len());
         }
-        let mut keys = keys.iter().map(|&bits| bits as i64);
-        loop {
-            // This loop keeps the array in registers, and its cache misses overlap.
-            let (first_key, slots) = (self.first_key, &mut self.dense_counts[..]);
-            let lacks_slot = |key: &i64| {
-                let slot = slots.get_mut(key.wrapping_sub(first_key) as usize);
-                slot.filter(|slot| **slot < u32::MAX).map(|slot| *slot += 1).is_none()
-            };
-            let Some(key) = keys.find(lacks_slot) else { return };
-            self.add_count(key, 1);
+        while let Some(index) = increment_slots(&mut self.dense_counts, self.first_key, keys) {
+            let key = keys[index].into();
+            let has_slot = self.get_slot_index(key) < self.dense_counts.len();
+            self.add_count(key, if has_slot { SLOT_CARRY } else { 1 });
+            keys = &keys[index + 1..];
         }
     }
 
-    fn count_pending_keys(&mut self) {
-        let keys = std::mem::take(&mut self.pending_keys);
-        self.count_keys(&keys);
+    fn flush_pending_keys(&mut self) {
+        let (narrow_keys, wide_keys) =
+            (std::mem::take(&mut self.narrow_keys), std::mem::take(&mut self.wide_keys));
+        self.count_keys(&narrow_keys);
+        self.count_keys(&wide_keys);
     }
 
     /// An equal value without pending keys.
     fn resolve_pending_keys(&self) -> Cow<'_, Self> {
         let mut counts = Cow::Borrowed(self);
-        if !self.pending_keys.is_empty() {
-            counts.to_mut().count_pending_keys();
+        if self.count_pending_keys() > 0 {
+            counts.to_mut().flush_pending_keys();
         }
         counts
     }
@@ -118,39 +164,40 @@ impl IntegerCounts {
     /// Extends the array to all keys if they are dense enough, and otherwise grows the full map.
     #[cold]
     fn grow_storage(&mut self) {
-        let key_count = self.sparse_counts.len();
+        let has_no_slot = |key: &&i64| self.get_slot_index(**key) >= self.dense_counts.len();
+        let key_count = self.sparse_counts.keys().filter(has_no_slot).count();
         // The bound on the array's length amortizes its copy.
-        if key_count < MIN_DENSE_KEY_COUNT.max(self.dense_counts.len() / MAX_SLOTS_PER_KEY as usize)
-            || !self.try_extend_array(&[], key_count)
-        {
-            self.sparse_counts.reserve(key_count);
+        if key_count >= MIN_DENSE_KEY_COUNT.max(self.dense_counts.len() / (8 * MAX_SLOTS_PER_KEY as usize)) {
+            self.try_extend_array(std::iter::empty(), key_count);
         }
+        self.sparse_counts.reserve(self.sparse_counts.len());
     }
 
     /// Extends the array to all counted keys and `new_keys`, unless `key_count` further keys would leave it too sparse.
-    fn try_extend_array(&mut self, new_keys: &[u64], key_count: usize) -> bool {
+    fn try_extend_array(&mut self, new_keys: impl Iterator<Item = i64>, key_count: usize) {
         let last_key = self.first_key.wrapping_add(self.dense_counts.len() as i64).wrapping_sub(1);
         let dense_bounds = [self.first_key, last_key].into_iter().filter(|_| !self.dense_counts.is_empty());
-        let keys = new_keys.iter().map(|&bits| bits as i64).chain(dense_bounds);
+        let mut keys = new_keys.chain(dense_bounds).chain(self.sparse_counts.keys().copied());
         let max_length =
             (self.dense_counts.len() as u64 + key_count as u64 * MAX_SLOTS_PER_KEY).min(MAX_SLOT_COUNT);
         let extend_bounds = |(min, max): (i64, i64), key: i64| {
             Some((min.min(key), max.max(key))).filter(|(min, max)| max.abs_diff(*min) < max_length)
         };
-        let bounds =
-            keys.chain(self.sparse_counts.keys().copied()).try_fold((i64::MAX, i64::MIN), extend_bounds);
-        let Some((min, max)) = bounds else { return false };
-        let dense_counts = vec![0; max.abs_diff(min) as usize + 1];
-        let (pending_keys, sampled_key_count) =
-            (std::mem::take(&mut self.pending_keys), self.sampled_key_count);
-        let grown = Self { first_key: min, dense_counts, pending_keys, sampled_key_count, ..Self::default() };
-        let old = std::mem::replace(self, grown);
-        for (key, count) in old.list_counts(1) {
+        let Some((min, max)) = keys.try_fold((i64::MAX, i64::MIN), extend_bounds) else { return };
+        // With a margin, and aligned, the arrays of a search's workers mostly have the same keys.
+        let margin_mask = (max.abs_diff(min) / 64).next_power_of_two() as i64 - 1;
+        let (min, max) = (min & !margin_mask, max | margin_mask);
+        let mut dense_counts = vec![0; max.abs_diff(min) as usize + 1];
+        if !self.dense_counts.is_empty() {
+            let start = self.first_key.abs_diff(min) as usize;
+            dense_counts[start..][..self.dense_counts.len()].copy_from_slice(&self.dense_counts);
+        }
+        (self.first_key, self.dense_counts) = (min, dense_counts);
+        for (key, count) in std::mem::take(&mut self.sparse_counts) {
             if !self.add_dense_count(key, count) {
                 self.sparse_counts.insert(key, count);
             }
         }
-        true
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -158,14 +205,24 @@ impl IntegerCounts {
             let smaller = std::mem::replace(self, other.clone());
             return self.merge(&smaller);
         }
-        self.count_pending_keys();
         self.add_slots(other);
         // Inserting in the order of another map with the same hasher would cluster the keys of a smaller table.
         if self.dense_counts.is_empty() {
             self.sparse_counts.reserve(other.sparse_counts.len().saturating_sub(self.sparse_counts.len()));
         }
         other.sparse_counts.iter().for_each(|(&key, &count)| self.add_count(key, count));
-        self.count_keys(&other.pending_keys);
+        // Short lists are joined until they are long enough to choose between the array and the map.
+        if self.dense_counts.is_empty() && self.count_pending_keys() + other.count_pending_keys() > 0 {
+            self.narrow_keys.extend_from_slice(&other.narrow_keys);
+            self.wide_keys.extend_from_slice(&other.wide_keys);
+            if self.count_pending_keys() > MAX_JOINED_KEY_COUNT {
+                self.flush_pending_keys();
+            }
+        } else {
+            self.flush_pending_keys();
+            self.count_keys(&other.narrow_keys);
+            self.count_keys(&other.wide_keys);
+        }
     }
 
     /// Adds the array of `other`, in blocks that are one vector addition if they lie within the own array.
@@ -175,9 +232,10 @@ impl IntegerCounts {
             let first_key = other.first_key.wrapping_add(start);
             let index = self.get_slot_index(first_key);
             let slots = self.dense_counts.get_mut(index..).and_then(|slots| slots.get_mut(..counts.len()));
-            let has_only_small_counts =
-                |counts: &[u32]| counts.iter().fold(0, |bits, count| bits | count) >> 31 == 0;
-            match slots.filter(|slots| has_only_small_counts(slots) && has_only_small_counts(counts)) {
+            let has_room = |slots: &[u8]| {
+                slots.iter().zip(counts).fold(true, |fits, (slot, count)| fits & (*count <= !slot))
+            };
+            match slots.filter(|slots| has_room(slots)) {
                 Some(slots) => slots.iter_mut().zip(counts).for_each(|(slot, count)| *slot += count),
                 None => (0..).zip(counts).for_each(|(offset, &count)| {
                     self.add_count(first_key.wrapping_add(offset), count.into())
@@ -186,31 +244,24 @@ impl IntegerCounts {
         }
     }
 
-    /// Omits the blocks of slots whose counts are all below `min_count`.
-    fn list_slots(&self, min_count: u32) -> impl Iterator<Item = (i64, u64)> {
-        let blocks = (0..).step_by(SLOTS_PER_BLOCK).zip(self.dense_counts.chunks(SLOTS_PER_BLOCK));
-        let slots = blocks
-            .filter(move |block| {
-                block.1.iter().fold(false, |is_reached, &count| is_reached | (count >= min_count))
-            })
-            .flat_map(|(start, counts): (usize, _)| (start..).zip(counts));
-        slots.map(|(index, &count)| (self.first_key.wrapping_add(index as i64), count.into()))
-    }
-
-    /// Each counted key at most once, in no order, and among them all that have `min_count`. A count may be 0.
-    fn list_counts(&self, min_count: u32) -> impl Iterator<Item = (i64, u64)> {
+    /// Each counted key at most once, in no order, and among them all that have `min_count`, which is positive.
+    fn list_counts(&self, min_count: u64) -> impl Iterator<Item = (i64, u64)> {
         let get_dense_count = |key: i64| self.dense_counts.get(self.get_slot_index(key)).copied();
-        let has_overflow = self.sparse_counts.keys().any(|&key| get_dense_count(key).is_some());
         let sum_counts =
             move |(&key, &count): (&i64, &u64)| (key, count + u64::from(get_dense_count(key).unwrap_or(0)));
-        self.list_slots(min_count)
-            .filter(move |(key, _)| !(has_overflow && self.sparse_counts.contains_key(key)))
-            .chain(self.sparse_counts.iter().map(sum_counts))
+        let blocks = (0..).step_by(SLOTS_PER_BLOCK).zip(self.dense_counts.chunks(SLOTS_PER_BLOCK));
+        let slots = blocks
+            .filter(move |block| min_count < SLOT_CARRY && find_max_count(block.1) >= min_count)
+            .flat_map(|(start, counts): (usize, _)| (start..).zip(counts))
+            .map(|(index, &count)| (self.first_key.wrapping_add(index as i64), count.into()))
+            .filter(move |(key, count)| *count >= min_count && !self.sparse_counts.contains_key(key));
+        self.sparse_counts.iter().map(sum_counts).chain(slots)
     }
 
     pub fn get_heap_size(&self) -> usize {
-        size_of_val(&self.dense_counts[..])
-            + size_of_val(&self.pending_keys[..])
+        self.dense_counts.len()
+            + size_of_val(&self.narrow_keys[..])
+            + size_of_val(&self.wide_keys[..])
             + self.sparse_counts.capacity() * (size_of::<(i64, u64)>() + 4)
     }
 
@@ -226,24 +277,42 @@ impl IntegerCounts {
         let counts = self.resolve_pending_keys();
         let is_descending = order.0 == Some(SortOrder::Descending);
         let count_bound = if is_descending { counts.find_count_bound(size) } else { 0 };
-        let (selected, _) = select_terms(counts.list_counts(count_bound), size, min_count, order, i64::cmp);
-        let dense_total: u64 = counts.dense_counts.iter().map(|&count| u64::from(count)).sum();
+        let (selected, _) =
+            select_terms(counts.list_counts(count_bound.max(1)), size, min_count, order, i64::cmp);
+        let sum_block = |block: &[u8]| u64::from(block.iter().map(|&count| u16::from(count)).sum::<u16>());
+        let dense_total: u64 = counts.dense_counts.chunks(256).map(sum_block).sum();
         let other_count = dense_total + counts.sparse_counts.values().sum::<u64>()
             - selected.iter().map(|entry| entry.1).sum::<u64>();
         (selected.into_iter().map(create_bucket).collect(), other_count)
     }
 
     /// A count that over `size` keys have, or else 0.
-    fn find_count_bound(&self, size: usize) -> u32 {
-        // A bitwise OR is one vector instruction on every CPU, and the maximum has its highest bit.
-        let find_bound = |block: &[u32]| block.iter().fold(0, |bits, count| bits | count).checked_ilog2();
-        let mut exponents: Vec<_> =
-            self.dense_counts.chunks(SLOTS_PER_BLOCK).filter_map(find_bound).collect();
-        if exponents.len() <= size {
-            return 0;
-        }
-        1 << *exponents.select_nth_unstable_by(size, |left, right| right.cmp(left)).1
+    fn find_count_bound(&self, size: usize) -> u64 {
+        let find_bound = |mut counts: Vec<u64>| {
+            (counts.len() > size)
+                .then(|| *counts.select_nth_unstable_by(size, |left, right| right.cmp(left)).1)
+        };
+        let sparse_bound = find_bound(self.sparse_counts.values().copied().collect()).unwrap_or(0);
+        let blocks = self.dense_counts.chunks(4 * SLOTS_PER_BLOCK).take_while(|_| sparse_bound < SLOT_CARRY);
+        find_bound(blocks.map(find_max_count).collect()).unwrap_or(0).max(sparse_bound)
     }
+}
+
+#[inline]
+fn find_max_count(slots: &[u8]) -> u64 {
+    slots.iter().fold(0, |max_count: u8, &count| max_count.max(count)).into()
+}
+
+/// Returns the index of the first of `keys` that has no slot, or whose slot has wrapped around. It is a function of its
+/// own so that the loop keeps its variables in registers.
+#[inline(never)]
+fn increment_slots<Key: Copy + Into<i64>>(slots: &mut [u8], first_key: i64, keys: &[Key]) -> Option<usize> {
+    keys.iter().position(|&key| {
+        slots.get_mut(key.into().wrapping_sub(first_key) as usize).is_none_or(|slot| {
+            *slot = slot.wrapping_add(1);
+            *slot == 0
+        })
+    })
 }
 
 fn create_bucket((key, doc_count): (i64, u64)) -> PartialBucket {
@@ -255,6 +324,40 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
+
+    #[test]
+    fn skewed_keys_agree_with_a_map() {
+        let mut random = fastrand::Rng::with_seed(2);
+        for round in 0..60 {
+            let (bit_count, step) = (random.u32(1..21), [1, -3, 1 << 12, 1 << 40][round % 4]);
+            let (mut workers, mut expected) =
+                (vec![IntegerCounts::default(); 3], BTreeMap::<i64, u64>::new());
+            for _ in 0..random.usize(1..12) {
+                let mut part = IntegerCounts::default();
+                for _ in 0..random.usize(..4) {
+                    let length = random.usize(..30_000) >> random.u32(..6);
+                    let draw_key = |_| (random.f64() * f64::from(bit_count)).exp2() as i64 * step;
+                    let keys = Vec::from_iter((0..length).map(draw_key));
+                    keys.iter().for_each(|&key| *expected.entry(key).or_default() += 1);
+                    part.add_keys(&Vec::from_iter(keys.into_iter().map(|key| key as u64)));
+                }
+                part.finish_keys();
+                workers[random.usize(..3)].merge(&part);
+            }
+            let mut merged = IntegerCounts::default();
+            workers.iter().for_each(|worker| merged.merge(worker));
+            for order in [SortOrder::Ascending, SortOrder::Descending] {
+                let (size, order) = (random.usize(1..300), (Some(order), SortOrder::Ascending));
+                let (buckets, other_count) = merged.select_buckets(size, 1, order);
+                let (selected, expected_other_count) =
+                    select_terms(expected.clone().into_iter(), size, 1, order, i64::cmp);
+                let split_bucket = |bucket: PartialBucket| (bucket.key, bucket.doc_count);
+                let expected_buckets = selected.into_iter().map(create_bucket).map(split_bucket);
+                assert!(buckets.into_iter().map(split_bucket).eq(expected_buckets), "round {round}");
+                assert_eq!(other_count, expected_other_count, "round {round}");
+            }
+        }
+    }
 
     #[test]
     fn merged_counts_agree_with_a_map() {

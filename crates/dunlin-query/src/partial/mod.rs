@@ -16,7 +16,7 @@ use std::borrow::{Borrow, Cow};
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-pub(crate) use distinct::{DistinctCollector, DistinctSketch};
+pub(crate) use distinct::DistinctSketch;
 use dunlin_core::{Error, Result, format_error, is_step_interrupted};
 use hit_order::{HitOrder, collapse_hits, compare_with_missing};
 pub(crate) use integer_counts::IntegerCounts;

@@ -19,7 +19,7 @@ use unsorted::UnsortedTerms;
 use super::{PartialAggregation, PartialBucket, PartialStats, TermOrder, select_terms};
 use crate::{BucketKey, Value};
 
-/// Terms are compared and copied in blocks of this many bytes, which avoids calls and branches on their length.
+/// Terms are copied in blocks of this many bytes, which avoids calls and branches on their length.
 const BLOCK_BYTES: usize = 16;
 /// The terms that are looked up to decide whether a run is added in place.
 const SAMPLE_COUNT: usize = 8;
@@ -63,17 +63,23 @@ impl<'a> Entry<'a> {
 
     #[inline(always)]
     fn compare_terms(&self, other: &Self) -> Ordering {
-        let common_length = self.length.min(other.length);
-        for start in (0..common_length).step_by(BLOCK_BYTES) {
-            let load_block =
-                |entry: &Self| entry.padded_term[start..].first_chunk().copied().map(u128::from_be_bytes);
-            let (Some(own), Some(others)) = (load_block(self), load_block(other)) else {
+        let (common_length, mut start) = (self.length.min(other.length), 0);
+        while start < common_length {
+            let load_word = |entry: &Self| {
+                entry.padded_term.get(start..start + 8)?.first_chunk().copied().map(u64::from_be_bytes)
+            };
+            let (Some(own), Some(others)) = (load_word(self), load_word(other)) else {
                 return self.get_term().cmp(other.get_term());
             };
-            let excess_bits = 8 * (start + BLOCK_BYTES).saturating_sub(common_length);
-            if (own ^ others) >> excess_bits != 0 {
-                return own.cmp(&others);
+            if own != others {
+                let is_within_terms = start + ((own ^ others).leading_zeros() as usize) / 8 < common_length;
+                return std::hint::select_unpredictable(
+                    is_within_terms,
+                    own.cmp(&others),
+                    self.length.cmp(&other.length),
+                );
             }
+            start += 8;
         }
         self.length.cmp(&other.length)
     }
@@ -164,20 +170,31 @@ impl TermRun {
 
     /// Adds the entries of `other` whose terms `self` has, without copying any term. Returns the others.
     fn add_common_terms(&mut self, other: &Self) -> Self {
-        let (mut remaining, mut index) = (Self::with_capacity(0, 0, self.metric_count), 0);
-        for entry in other.list_entries(0) {
-            let ordering = loop {
-                match self.get_entry(index).map_or(Ordering::Greater, |own| own.compare_terms(&entry)) {
-                    Ordering::Less => index += 1,
-                    ordering => break ordering,
+        let (mut remaining, mut index, mut start) = (Self::with_capacity(0, 0, self.metric_count), 0, 0);
+        let mut other_start = 0;
+        // Statistics are looked up only when they are added, which keeps the comparisons in registers.
+        for (other_index, &(other_end, count)) in other.entries.iter().enumerate() {
+            let Some(length) = other.text.get(other_start..other_end).map(<[u8]>::len) else { break };
+            let term = Entry { padded_term: &other.text[other_start..], length, count, stats: &[] };
+            other_start = other_end;
+            let mut ordering = Ordering::Less;
+            while ordering.is_lt()
+                && let Some(&(end, _)) = self.entries.get(index)
+                && let Some(length) = self.text.get(start..end).map(<[u8]>::len)
+            {
+                ordering = Entry { padded_term: &self.text[start..], length, ..term }.compare_terms(&term);
+                if ordering.is_le() {
+                    (index, start) = (index + 1, end);
                 }
-            };
-            if ordering.is_ne() {
-                remaining.push_entry(entry);
-                continue;
             }
-            self.add_to_entry(index, entry);
-            index += 1;
+            if ordering.is_eq() && self.metric_count == 0 {
+                self.entries[index - 1].1 += count;
+            } else if let Some(entry) = other.get_entry(other_index) {
+                match ordering.is_eq() && self.get_entry(index - 1).is_some() {
+                    true => self.add_to_entry(index - 1, entry),
+                    false => remaining.push_entry(entry),
+                }
+            }
         }
         remaining
     }

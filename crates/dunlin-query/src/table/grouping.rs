@@ -24,7 +24,7 @@ enum Accumulator {
     Top(Vec<Value>),
     /// The sort value and the cell of the first row.
     First(Option<Box<(Value, Cell)>>),
-    Distinct(DistinctSketch),
+    Distinct(Box<DistinctSketch>),
     Quantiles(Box<QuantileSketch>),
     Values {
         values: BTreeSet<Value>,
@@ -41,7 +41,7 @@ impl Accumulator {
         use AggregateFunction::*;
         match function {
             Count => Self::Count(0),
-            CountDistinct => Self::Distinct(DistinctSketch::default()),
+            CountDistinct => Self::Distinct(Box::default()),
             Values => Self::Values { values: BTreeSet::new(), byte_count: 0 },
             Min | Max | Top { .. } => Self::Top(Vec::new()),
             First { .. } => Self::First(None),
@@ -150,7 +150,7 @@ impl Accumulator {
             Self::First(first) => first.as_deref().map_or(0, |first @ (value, cell)| {
                 size_of_val(first) + value.get_heap_size() + measure_values(cell.get_values())
             }),
-            Self::Distinct(sketch) => sketch.get_heap_size(),
+            Self::Distinct(sketch) => size_of::<DistinctSketch>() + sketch.get_heap_size(),
             Self::Quantiles(sketch) => size_of::<QuantileSketch>() + sketch.get_heap_size(),
             Self::Values { byte_count, .. } => *byte_count,
         }

@@ -139,3 +139,35 @@ fn decoders_agree_with_single_reads() {
         assert!(ones[1..].iter().map(|&index| values[index as usize] as u32).eq(gathered.split_off(1)));
     }
 }
+
+#[test]
+fn extraction_agrees_with_a_partition() {
+    let mut rng = fastrand::Rng::with_seed(6);
+    for length in 0..300 {
+        let label_count = rng.u32(1..6);
+        let pairs = Vec::from_iter((0..length).map(|row| (rng.u32(..label_count), row)));
+        let ((mut labels, mut rows), mut output) = (pairs.iter().copied().unzip(), vec![7]);
+        let is_supported = extract_labelled_rows(0, &mut labels, &mut rows, &mut output);
+        let (extracted, kept): (Vec<_>, Vec<_>) =
+            pairs.into_iter().partition(|pair| is_supported && pair.0 == 0);
+        assert_eq!((labels, rows), kept.into_iter().unzip());
+        assert_eq!(output, Vec::from_iter([7].into_iter().chain(extracted.iter().map(|pair| pair.1))));
+    }
+}
+
+#[test]
+fn converted_keys_equal_their_quotients() {
+    let mut rng = fastrand::Rng::with_seed(7);
+    for round in 0..2_300 {
+        let base = (rng.i64(-1 << 51..1 << 51) >> rng.u32(..52)) as f64;
+        let (step, divisor) = (f64::from(rng.u32(1..1_000)), 10_f64.powi(round % 23));
+        let (keys, mut values) =
+            (Vec::from_iter((0..500).map(|_| rng.u32(..1 << 31) >> rng.u32(..31))), vec![7.0]);
+        convert_keys(&keys, [base, step, divisor], &mut values);
+        let expected = keys.iter().map(|&key| ((base + f64::from(key) * step) / divisor).to_bits());
+        assert!(
+            values[1..].iter().map(|value| value.to_bits()).eq(expected),
+            "base {base}, divisor {divisor}"
+        );
+    }
+}

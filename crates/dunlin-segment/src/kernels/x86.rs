@@ -275,10 +275,65 @@ pub(super) fn compress_values(
     is_supported
 }
 
+pub(super) fn extract_labelled_rows(
+    level: Level,
+    label: u32,
+    labels: &mut Vec<u32>,
+    rows: &mut Vec<u32>,
+    output: &mut Vec<u32>,
+) -> bool {
+    #[target_feature(enable = "avx512f,popcnt")]
+    fn extract_with_avx512(label: u32, labels: &mut Vec<u32>, rows: &mut Vec<u32>, output: &mut Vec<u32>) {
+        let length = labels.len().min(rows.len());
+        labels.reserve(16);
+        rows.reserve(16);
+        output.reserve(length + 16);
+        let (label_pointer, row_pointer) =
+            (labels.as_mut_ptr().cast::<i32>(), rows.as_mut_ptr().cast::<i32>());
+        let (output_pointer, mut output_end, mut kept_end) = (output.as_mut_ptr(), output.len(), 0);
+        // SAFETY: a load reads only lanes below `length`. A store starts at most `start` elements after the list's first
+        // free one, and 16 more are reserved. It overwrites only lanes that have been loaded.
+        unsafe {
+            let mut extract_block = |start: usize, lanes: u16| {
+                let block_labels = _mm512_maskz_loadu_epi32(lanes, label_pointer.add(start));
+                let block_rows = _mm512_maskz_loadu_epi32(lanes, row_pointer.add(start));
+                let matches =
+                    _mm512_mask_cmpeq_epi32_mask(lanes, block_labels, _mm512_set1_epi32(label as i32));
+                let store_lanes = |target: *mut i32, mask, values| {
+                    _mm512_storeu_si512(target.cast(), _mm512_mask_compress_epi32(values, mask, values))
+                };
+                store_lanes(output_pointer.add(output_end).cast(), matches, block_rows);
+                store_lanes(label_pointer.add(kept_end), !matches, block_labels);
+                store_lanes(row_pointer.add(kept_end), !matches, block_rows);
+                output_end += matches.count_ones() as usize;
+                kept_end += (lanes.count_ones() - matches.count_ones()) as usize;
+            };
+            for block in 0..length / 16 {
+                extract_block(16 * block, u16::MAX);
+            }
+            extract_block(length / 16 * 16, (1 << (length % 16)) - 1);
+            output.set_len(output_end);
+        }
+        labels.truncate(kept_end);
+        rows.truncate(kept_end);
+    }
+    let is_supported = level.0 == InstructionSet::Avx512 && is_x86_feature_detected!("popcnt");
+    if is_supported {
+        // SAFETY: `level` proves that the CPU has the other feature.
+        unsafe { extract_with_avx512(label, labels, rows, output) };
+    }
+    is_supported
+}
+
 pub(super) fn convert_keys(level: Level, keys: &[u32], linear_form: [f64; 3], output: &mut Vec<f64>) {
     #[target_feature(enable = "avx512f")]
     fn convert_with_avx512(keys: &[u32], linear_form: [f64; 3], output: &mut Vec<f64>) {
-        super::convert_keys_portably(keys, linear_form, output);
+        let (divisor, reciprocal) = (linear_form[2], 1.0 / linear_form[2]);
+        // Markstein's correction rounds as the division does, which takes ten times as long.
+        super::convert_keys_with(keys, linear_form, output, |dividend| {
+            let quotient = dividend * reciprocal;
+            quotient.mul_add(-divisor, dividend).mul_add(reciprocal, quotient)
+        });
     }
     #[target_feature(enable = "avx2")]
     fn convert_with_avx2(keys: &[u32], linear_form: [f64; 3], output: &mut Vec<f64>) {
