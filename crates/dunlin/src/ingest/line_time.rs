@@ -175,7 +175,10 @@ impl TimeParser {
                 Some(time)
             });
         }
+        // In a line that starts with `key=`, a bracketed time is part of a value.
+        let is_logfmt = head.split(' ').next().is_some_and(|word| word.contains('='));
         self.find_leading_time(line)
+            .or_else(|| is_logfmt.then(|| self.find_usual_key_time(line))?)
             .or_else(|| {
                 // The Common Log Format.
                 let (offset, _) = head
@@ -183,7 +186,7 @@ impl TimeParser {
                     .find(|(offset, _)| head.as_bytes().get(offset + 3) == Some(&b'/'))?;
                 self.parse_line_prefix(&line[offset + 1..])
             })
-            .or_else(|| self.find_usual_key_time(line))
+            .or_else(|| (!is_logfmt).then(|| self.find_usual_key_time(line))?)
     }
 
     /// As `find_text_time`, for a line that is indented or looks like part of a stack trace. A date in it is data,

@@ -105,6 +105,7 @@ async fn reads_the_time_of_each_format() {
         "E0102 03:04:05.000000       1 main.go:7] failed",
         r#"level=info msg="a \" ts=2001-01-01T00:00:00Z" ts=2026-01-02T03:04:05Z t=5"#,
         r#"time="2026-01-02 03:04:05" level=info"#,
+        r#"time=2026-01-02T03:04:05Z msg="replayed 1.2.3.4 - - [01/Jan/2001:00:00:00 +0000] GET /""#,
         "2026-01-02T03:04:05.000000000Z stderr F failed",
         r#"{"log":"started\n","stream":"stdout","time":"2026-01-02T03:04:05Z"}"#,
         r#"{"__REALTIME_TIMESTAMP":"1767323045000000","MESSAGE":"started"}"#,
