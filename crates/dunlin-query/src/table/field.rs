@@ -108,6 +108,8 @@ impl DataType {
             | (Self::Boolean, Value::Boolean(_))
             | (Self::Date, Value::Date(_))
             | (Self::Ip, Value::Ip(_)) => value,
+            // Clauses, sorts and aggregations read a number beyond 64 bits, so the column has it too.
+            (Self::Long, Value::Float(float)) if float.abs() >= -(i64::MIN as f64) => value,
             (Self::Keyword | Self::Text, _)
             | (Self::Double, Value::Integer(_) | Value::Unsigned(_))
             | (Self::Date | Self::DateNanos, Value::Date(_) | Value::DateNanos(_)) => {

@@ -57,7 +57,8 @@ impl Accumulator {
         match self {
             Self::Count(_) | Self::First(_) => {}
             Self::IntegerSum(sum) => new_values
-                .filter_map(super::numbers::get_wide_integer)
+                // A value beyond 64 bits is inexact, so it makes the sum overflow.
+                .map(|value| super::numbers::get_wide_integer(value).unwrap_or(1 << 80))
                 .for_each(|integer| *sum.get_or_insert(0) += integer),
             Self::Statistics(statistics) => statistics.add_values(
                 &Vec::from_iter(new_values.filter_map(Value::to_f64)),

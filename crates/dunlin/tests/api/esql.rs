@@ -113,6 +113,21 @@ async fn selects_the_largest_of_many_groups_in_one_search(administrator: Client)
     assert_eq!(count_searches().await, old_search_count + 1);
 }
 
+async fn reads_a_long_beyond_64_bits_in_every_plan(client: Client) {
+    client.fetch_json("PUT /wide", json!({"mappings": {"properties": {"n": {"type": "long"}}}})).await;
+    for source in [json!({"n": 1}), json!({"n": 1e20})] {
+        client.fetch_json("POST /wide/_doc?refresh", source).await;
+    }
+    for (stages, expected) in [
+        ("SORT n DESC | KEEP n", json!([[1e20], [1]])),
+        ("WHERE n > 5 | KEEP n", json!([[1e20]])),
+        ("STATS COUNT(n), AVG(n)", json!([[2, 5e19]])),
+        ("STATS COUNT(n), AVG(n), MAX(n), SUM(n)", json!([[2, 5e19, 1e20, null]])),
+    ] {
+        assert_eq!(fetch_rows(&client, &format!("FROM wide | {stages}")).await, expected, "{stages}");
+    }
+}
+
 #[tokio::test]
 async fn obeys_the_limits_of_a_search() {
     let (_cluster, client) = start_secured_cluster().await;
@@ -122,6 +137,7 @@ async fn obeys_the_limits_of_a_search() {
         meters_stages_outside_a_search,
         ends_at_its_timeout_or_cancellation,
         selects_the_largest_of_many_groups_in_one_search,
+        reads_a_long_beyond_64_bits_in_every_plan,
     );
 }
 
