@@ -5,12 +5,14 @@
 //! TCP's next retransmission, so they also arrive after requests on newer connections.
 
 use std::collections::HashSet;
-use std::net::SocketAddr;
+use std::fs::File;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, netlink, socket_with};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -137,11 +139,31 @@ async fn copy_stream<F: Future>(
     }
 }
 
+/// Asks sock_diag(7) for one loopback socket. Reading /proc/net/tcp scans the kernel's whole table, and with the
+/// reconnections of a partition that takes the CPU of the nodes.
+fn find_socket_inode((local_port, remote_port): (u16, u16)) -> Option<u32> {
+    const SOCK_DIAG_BY_FAMILY: [u8; 2] = 20_u16.to_ne_bytes();
+    const INODE_OFFSET: usize = 84;
+    let address = u128::to_be_bytes(u128::from(Ipv4Addr::LOCALHOST.to_bits()) << 96);
+    // The length, the type, NLM_F_REQUEST, and no sequence number or port id.
+    let header = [&72_u32.to_ne_bytes()[..], &SOCK_DIAG_BY_FAMILY, &1_u16.to_ne_bytes(), &[0; 8]].concat();
+    // AF_INET, IPPROTO_TCP, no extension, and any state.
+    let selection = [2, 6, 0, 0, 0xff, 0xff, 0xff, 0xff];
+    // After the ports and addresses: any interface, and no cookie.
+    let socket_id =
+        [&local_port.to_be_bytes()[..], &remote_port.to_be_bytes(), &address, &address, &[0; 4], &[0xff; 8]];
+    let (family, protocol) = (AddressFamily::NETLINK, Some(netlink::SOCK_DIAG));
+    let mut socket = File::from(socket_with(family, SocketType::DGRAM, SocketFlags::CLOEXEC, protocol).ok()?);
+    std::io::Write::write_all(&mut socket, &[&header[..], &selection, &socket_id.concat()].concat()).ok()?;
+    let mut response = [0; 1_024];
+    let byte_count = std::io::Read::read(&mut socket, &mut response).ok()?;
+    let inode = response[..byte_count].get(INODE_OFFSET..)?.first_chunk()?;
+    (response[4..6] == SOCK_DIAG_BY_FAMILY).then(|| u32::from_ne_bytes(*inode))
+}
+
 /// Finds the node whose process has the loopback socket with these local and remote ports.
-fn find_socket_owner((local_port, remote_port): (u16, u16), process_ids: &[(usize, u32)]) -> Option<usize> {
-    let sockets = std::fs::read_to_string("/proc/net/tcp").ok()?;
-    let addresses = format!(":{local_port:04X} 0100007F:{remote_port:04X} ");
-    let inode = sockets.lines().find(|line| line.contains(&addresses))?.split_whitespace().nth(9)?;
+fn find_socket_owner(ports: (u16, u16), process_ids: &[(usize, u32)]) -> Option<usize> {
+    let inode = find_socket_inode(ports)?;
     let link_target = std::path::PathBuf::from(format!("socket:[{inode}]"));
     let has_socket = |process_id: u32| {
         let mut descriptors =
