@@ -46,8 +46,8 @@ class FeatureChecker(Checker):
         for record in self.list_successes("shards"):
             for row in record["response"]:
                 self.shards_by_index[row["index"]].add(str(row["shard"]))
-        # Per reader session, the lowest prefix that its reads so far may have shown.
-        self.session_prefixes: dict[str, int] = defaultdict(int)
+        # Per reader session and lane or shard, the lowest prefix that its reads so far may have shown.
+        self.session_prefixes: dict[tuple[str, str], int] = defaultdict(int)
 
     def list_successes(self, kind: str) -> list[Json]:
         return [
@@ -59,13 +59,17 @@ class FeatureChecker(Checker):
         shards = self.shards_by_index[index]
         return next(iter(shards)) if len(shards) == 1 else index
 
-    def check_session(self, record: Json, prefixes: range) -> None:
-        session = record.get("reader_session")
-        minimum = max(record.get("token_batch", 0), self.session_prefixes[session] if session else 0)
-        if prefixes[-1] < minimum:
-            self.add_violation("Session", record, f"prefix {prefixes[-1]}, expected at least {minimum}")
+    def check_session(self, record: Json, lane_name: str, prefixes: range, *, is_stale: bool) -> None:
+        """A confirmed view advances a session for its whole shard, and a stale one for its index."""
+        session, minimum = record.get("reader_session"), record.get("token_batch", 0)
         if session:
-            self.session_prefixes[session] = max(minimum, prefixes.start)
+            lane_key, shard_key = (session, lane_name), (session, self.get_shard(lane_name))
+            minimum = max(minimum, self.session_prefixes[lane_key], self.session_prefixes[shard_key])
+            self.session_prefixes[lane_key if is_stale else shard_key] = max(minimum, prefixes.start)
+        if prefixes[-1] < minimum:
+            self.add_violation(
+                "Session", record, f"{lane_name} shows prefix {prefixes[-1]}, expected {minimum}"
+            )
 
     def check_aggregation(self, record: Json) -> None:
         response, total_index = record["response"], record["query"]
@@ -92,7 +96,7 @@ class FeatureChecker(Checker):
         self.evidence_counts[f"complete {record['kind']} results"] += 1
         ranges_by_shard: dict[str, list[range]] = defaultdict(list)
         for lane_name, prefixes in self.check_lanes(record, shown, total_index).items():
-            self.check_session(record, prefixes)
+            self.check_session(record, lane_name, prefixes, is_stale=False)
             ranges_by_shard[self.get_shard(lane_name)].append(prefixes)
         # A batch is one log record on each shard, so it becomes visible in all of that shard's indexes at once.
         for shard, ranges in ranges_by_shard.items():
@@ -130,7 +134,7 @@ class FeatureChecker(Checker):
                 self.add_violation(
                     "StaleAgeIsTrue", record, f"{lane_name} shows prefix {prefix}, expected {minimum}"
                 )
-            self.check_session(record, range(prefix, prefix + 1))
+            self.check_session(record, lane_name, range(prefix, prefix + 1), is_stale=True)
         self.evidence_counts["exact stale views"] += 1
         self.evidence_counts["exact stale views in a session"] += "reader_session" in record
 

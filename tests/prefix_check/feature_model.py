@@ -2,9 +2,9 @@
 
 from workload_model import Writer
 
-# Segments of over 4 MiB, which form runs. Overwrites and deletes keep outdating their cells.
+# 16 refreshes make a segment of over 4 MiB, and such segments form runs. Overwrites and deletes keep outdating their cells.
 RUN_WRITER = Writer(
-    "runs", ("feature-runs",), 100, 3, 0.5, payload_bytes=500, change_probability=0.2, has_histograms=True
+    "runs", ("feature-runs",), 100, 2, 0.5, payload_bytes=1_500, change_probability=0.2, has_histograms=True
 )
 # At least 64 indexes, which a search checks as a set.
 WIDE_WRITER = Writer(

@@ -161,10 +161,10 @@ class FeatureRecorder(Recorder):
         return self.record_read("lookup", get_target(writer), 0, record, **members)
 
     def run_stale_sessions(self, reader: int) -> None:
-        """Each session searches one index, sequentially, and half of them begin with the writer's token."""
+        """Each session searches one writer's indexes sequentially, and half of them begin with the writer's token."""
         for number in count():
             writer = random.choice([WIDE_WRITER, WIDE_WRITER, RUN_WRITER])
-            index = random.choice(writer.lane_indexes[:4])
+            targets = [*writer.lane_indexes[:4], get_target(writer)]
             token, session = None, {"reader_session": f"{reader}-{number}", "token_batch": 0}
             if self.batches[writer.name] and random.random() < 0.5:
                 batch = self.batches[writer.name][-1]
@@ -173,7 +173,10 @@ class FeatureRecorder(Recorder):
                 if self.stop_event.wait(0.3):
                     return
                 if all(self.batches.values()):
-                    token = self.search_with_stale_mode(index, token, session).get("token") or token
+                    token = (
+                        self.search_with_stale_mode(random.choice(targets), token, session).get("token")
+                        or token
+                    )
 
     def search_with_stale_mode(self, target: str, token: str | None, session: Json) -> Json:
         parameters, headers, allows_stale = random.choices(STALE_MODES, [4, 4, 1, 1])[0]

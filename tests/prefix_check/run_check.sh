@@ -9,9 +9,12 @@ script_directory=$(dirname "$(realpath "$0")")
 # Pairs of a script and its history. The first script only records, and `checker` reads its history.
 clients=(record_history prefixes check_api_promises api check_large_requests large)
 checker=check_history
+memory_cache_mb=64
 if [[ $1 == --features ]]; then
   clients=(record_features features)
   checker=check_features
+  # A unit must hold the segments of a run.
+  memory_cache_mb=256
   shift
 fi
 binary_directory=$(realpath "$1")
@@ -24,7 +27,7 @@ mkdir "$output_directory"
 cores=$(python3 -c 'import os; print(*os.sched_getaffinity(0))')
 cat >"$output_directory/dunlin" <<END
 #!/usr/bin/env bash
-arguments=("\${@/--memory-cache-mb=8/--memory-cache-mb=64}")
+arguments=("\${@/--memory-cache-mb=8/--memory-cache-mb=$memory_cache_mb}")
 arguments=("\${arguments[@]/--disk-cache-mb=64/--disk-cache-mb=512}")
 [[ \$* == *"--role searcher"* ]] && cores=\$(shuf --head-count=1 --echo $cores) || cores=${cores// /,}
 DUNLIN_SHARDS_PER_INDEXER=1 exec taskset --cpu-list "\$cores" "$binary_directory/dunlin" "\${arguments[@]}"

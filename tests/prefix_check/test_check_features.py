@@ -18,6 +18,7 @@ BATCH_COUNT = 30
 # Batch N is sent at N seconds, and adds group N. This one also deletes group 2.
 DELETING_BATCH = 4
 REDACTED_SOURCE = {"key": "a", "message": f"user={CONTROL_VALUE} password=-", "passes": "x", "version": 2}
+STALE_REASON = {"type": "stale_view", "age_ms": 9_000}
 Records = dict[str, Json]
 
 
@@ -55,7 +56,7 @@ def create_esql_response(prefixes: list[int]) -> Json:
 
 
 def create_stale_response(prefix: int, age_ms: int) -> Json:
-    return create_response(RUNS, [prefix], [{"type": "stale_view", "age_ms": age_ms}])
+    return create_response(RUNS, [prefix], [STALE_REASON | {"age_ms": age_ms}])
 
 
 def create_hit(batch: int) -> Json:
@@ -133,6 +134,15 @@ def move_row_to_next_bucket(records: Records) -> None:
     buckets[-1]["doc_count"] += 1
 
 
+def read_other_index_behind_session(records: Records) -> None:
+    first_index, second_index = WIDE.lane_indexes
+    session = records["stale"] | {"reader_session": "1"}
+    confirmed, stale = create_response(WIDE, [20]), create_response(WIDE, [1, 19], [STALE_REASON])
+    del stale["aggregations"]["lanes"]["buckets"][0]
+    records["first"] = session | {"index": first_index, "response": confirmed}
+    records["second"] = session | {"index": second_index, "response": stale, "sent": 21, "received": 21.1}
+
+
 CORRUPTIONS: list[tuple[str, Callable[[Records], object]]] = [
     ("ExactPrefix", add_to_weight("cached")),
     ("ExactPrefix", add_to_weight("wide")),
@@ -162,6 +172,7 @@ CORRUPTIONS: list[tuple[str, Callable[[Records], object]]] = [
     ("StaleAgeIsTrue", replace_members("stale", response=create_stale_response(12, 1_000))),
     ("Session", replace_members("later_stale", response=create_stale_response(11, 10_000))),
     ("Session", replace_members("stale", response=create_stale_response(9, 12_000))),
+    ("Session", read_other_index_behind_session),
     ("PipelineChangeApplies", replace_stored_source(version=1)),
     ("PipelineRunsOnce", replace_stored_source(passes="xx")),
     ("PipelineRunsOnce", replace_stored_source(message=f"user={CONTROL_VALUE} password={SECRET_VALUE}")),
