@@ -123,14 +123,14 @@ pub(super) fn read_bucket_counts(
     let Some(counts) = group.read_minute_counts()? else { return Ok(None) };
     let [first_time, last_time] =
         [group.get_time_range().start, group.get_time_range().end].map(convert_to_milliseconds);
-    let find_bucket = |index: usize| {
-        let start = (counts.first_minute + index as i64).saturating_mul(MINUTE_MILLISECONDS);
+    let find_bucket = |minute: &i64| {
+        let start = minute.saturating_mul(MINUTE_MILLISECONDS);
         let (start, end) =
             (start.max(first_time), start.saturating_add(MINUTE_MILLISECONDS - 1).min(last_time));
         let bucket = rounding.round_down(start);
         (rounding.next_bucket(start) > end && rounding.round_down(end) == bucket).then_some(bucket)
     };
-    let Some(buckets) = (0..counts.row_counts.len()).map(find_bucket).collect::<Option<Vec<_>>>() else {
+    let Some(buckets) = counts.minutes.iter().map(find_bucket).collect::<Option<Vec<_>>>() else {
         return Ok(None);
     };
     let mut builder = TestBuilder { segment, group, column: None };

@@ -112,6 +112,68 @@ fn stored_counts_agree_with_the_scan() {
     }
 }
 
+/// Bursts that are up to 5 hours apart, each with a few late lines.
+fn create_bursts(rng: &mut Rng, first_sequence: u64) -> Vec<Document> {
+    let burst_times = [(); 6].map(|()| START_TIME + rng.i64(0..300) * 60_000 * MILLISECOND);
+    let create_document = |sequence| {
+        let max_delay = if rng.u8(..200) == 0 { 3_600_000 } else { 90_000 };
+        let timestamp = rng.choice(burst_times).unwrap() - rng.i64(0..max_delay) * MILLISECOND;
+        let id = rng.choice(["ok", "ok", "ok", "ERROR"]);
+        Document::new(timestamp, 0, sequence, &json!({"id": id, "other": rng.choice([Some(true), None])}))
+    };
+    (first_sequence..first_sequence + 2_000).map(create_document).collect()
+}
+
+#[test]
+fn stored_counts_agree_with_the_scan_under_late_lines_overwrites_merges_and_expiry() {
+    let (mapping, rng, mut parts) = (Mapping::default(), &mut Rng::with_seed(2), Vec::<Vec<Document>>::new());
+    for step in 0..20 {
+        let mut documents = create_bursts(rng, 1 + 2_000 * step);
+        // The first new row overwrites an old one. Another old one is deleted.
+        for position in (0..parts.len().min(2)).map(|_| rng.usize(..parts.len())).collect::<Vec<_>>() {
+            let old = &mut parts[position][rng.usize(..2_000)];
+            (old.is_deleted, documents[0].timestamp) = (true, old.timestamp);
+        }
+        parts.push(documents);
+        if parts.len() > 4 {
+            parts.remove(rng.usize(..4));
+        }
+        let build_segments = |limits| {
+            let numbered = (0..).zip(&parts);
+            Vec::from_iter(
+                numbered
+                    .map(|(number, part)| Segment::build(number, &mapping, part.iter().collect(), limits)),
+            )
+        };
+        let (plain, counted) = (build_segments(GroupLimits::default()), build_segments(LIMITS));
+        let merged = merge_by_shard(&counted, &mapping, LIMITS);
+        for _ in 0..30 {
+            let request = create_request(draw_query(rng, 0), rng.choice([60_000, 600_000]).unwrap(), 0);
+            let search = |segments: &[Segment]| {
+                let result = run_search(&request, &mapping, segments, &mut Access::Plain).ok()?;
+                Some((result.total, result.aggregations))
+            };
+            let expected = search(&plain);
+            assert!(
+                search(&counted) == expected && search(&merged) == expected,
+                "step {step}: {:?}",
+                request.query
+            );
+        }
+    }
+}
+
+#[test]
+fn histogram_of_bursts_reads_no_column() {
+    let (mapping, documents) = (Mapping::default(), create_bursts(&mut Rng::with_seed(1), 1));
+    let segment =
+        Segment::build(0, &mapping, documents.iter().collect(), GroupLimits { max_rows: 2_000, ..LIMITS });
+    let [term, ..] = list_predicates("error");
+    let plan =
+        SearchPlan::compile(&create_request(Query::from_predicate("id", term), 60_000, 0), &mapping).unwrap();
+    assert_eq!(segment.search_cold(&plan, &segment.create_context(HitMode::Skip)).unwrap().1, 0);
+}
+
 #[test]
 fn histogram_of_one_condition_reads_no_column() {
     let mapping = Mapping::default();
