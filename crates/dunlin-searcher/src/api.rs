@@ -163,6 +163,7 @@ pub struct SearcherStatus {
     pub executed_segment_count: u64,
     pub offloaded_segment_count: u64,
     pub executed_run_count: u64,
+    pub combined_segment_count: u64,
     pub bytes_from_peers: u64,
     pub bytes_from_owners: u64,
     pub bytes_from_store: u64,

@@ -22,6 +22,10 @@ pub struct SearcherConfig {
     pub set_cache_bytes: u64,
     /// A search of this many indexes checks them as a set, which uses no read lease. See `journal/wide-searches.md`.
     pub min_set_index_count: usize,
+    /// The budget of combined segments. See `journal/combined-segments.md`.
+    pub combined_cache_bytes: u64,
+    /// A search of fewer segments on one node uses no combined segment, and fewer due ones start no builds.
+    pub min_combined_segment_count: usize,
     /// The budget of the indexes that a searcher builds from segments.
     pub run_cache_bytes: u64,
     /// Builds each of them at its first use, on segments of any size. Tests turn it on to exercise them; it wastes
@@ -71,13 +75,14 @@ pub struct SearcherConfig {
 }
 
 impl SearcherConfig {
-    /// For a node whose memory cache has a capacity of `cache_bytes`. Segment bytes keep about a quarter of it or more.
+    /// For a node whose memory cache has a capacity of `cache_bytes`. Segment bytes keep about a sixth of it or more.
     pub fn for_memory(cache_bytes: u64, derived_allowance_bytes: u64) -> Self {
         Self {
             result_cache_bytes: derived_allowance_bytes / 3 + cache_bytes / 8,
             reader_cache_bytes: derived_allowance_bytes / 2 + cache_bytes / 8,
             view_cache_bytes: derived_allowance_bytes / 6,
             set_cache_bytes: derived_allowance_bytes / 6 + cache_bytes / 6,
+            combined_cache_bytes: cache_bytes / 12,
             run_cache_bytes: cache_bytes / 3,
             derived_allowance_bytes,
             ..Self::default()
@@ -93,6 +98,8 @@ impl Default for SearcherConfig {
             view_cache_bytes: 16 << 20,
             set_cache_bytes: 128 << 20,
             min_set_index_count: 64,
+            combined_cache_bytes: 64 << 20,
+            min_combined_segment_count: 32,
             run_cache_bytes: 256 << 20,
             derived_allowance_bytes: 96 << 20,
             max_local_rows_per_core: 300_000,

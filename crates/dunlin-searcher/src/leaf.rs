@@ -6,6 +6,7 @@
 //! Invariant: each task is merged into the result at most once, and a task that is neither merged nor
 //! ruled out by the plan is listed as a failure, unless the future is dropped.
 
+mod combined;
 mod exclusion;
 mod jobs;
 mod offload;
@@ -449,6 +450,7 @@ impl<'a> Execution<'a> {
         let node = self.node;
         let wall_time = node.environment.get_wall_time();
         let remaining = self.search_runs(task_indexes, slot).await?;
+        let remaining = self.search_combined_segments(remaining, slot).await?;
         let mut jobs = Vec::with_capacity(remaining.len());
         for (task_index, run_role) in remaining {
             let task = &self.tasks[task_index];

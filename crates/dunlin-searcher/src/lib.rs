@@ -19,6 +19,7 @@ mod api;
 mod cells;
 mod client;
 mod column_indexes;
+mod combined;
 mod compression;
 mod config;
 mod demand;

@@ -26,6 +26,8 @@ pub(crate) struct SearchMetrics {
     pub executed_segments: Counter,
     pub offloaded_segments: Counter,
     pub executed_runs: Counter,
+    pub combined_segments: Counter,
+    pub index_sets: Counter,
     pub excluded_segments: Counter,
     pub result_cache_hits: Counter,
     pub admitted: Gauge,
@@ -59,6 +61,11 @@ impl SearchMetrics {
                 "search_loaded_replicas",
                 "New replicas that were loaded before they served",
             ),
+            combined_segments: add_counter(
+                "search_combined_segments",
+                "Small segments that were searched together in memory",
+            ),
+            index_sets: add_counter("search_index_sets", "Searches whose indexes were checked as a set"),
             excluded_segments: add_counter(
                 "search_excluded_segments",
                 "Segments that id directories ruled out",

@@ -44,6 +44,7 @@ pub(crate) struct SearcherNode {
     pub results: Option<ResultCache>,
     /// Unused if `results` is `None`.
     pub cells: CellCache,
+    pub combined: Arc<crate::combined::CombinedCache>,
     /// The hashes of recent searches for hits.
     pub seen_searches: BoundedCache<u64, ()>,
     /// How many searches on this root have seen each announced segment.

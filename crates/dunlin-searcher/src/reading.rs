@@ -307,23 +307,36 @@ impl SegmentReads {
         Ok(reader)
     }
 
+    fn open_from_memory(&self, summary: &SegmentSummary) -> ReadResult<Arc<SegmentReader>> {
+        if let Some(reader) = self.readers.get(&summary.id) {
+            return Ok(reader);
+        }
+        let footer = self.loader.cache.get_from_memory(summary.id, summary.footer);
+        Ok(self.parse_footer(summary, footer.ok_or_else(|| ReadError::NeedChunks(vec![summary.footer]))?)?)
+    }
+
+    /// Returns the reader and the chunks that `require_chunks` names, if all are in memory.
+    pub(crate) fn pin_chunks(
+        &self,
+        summary: &SegmentSummary,
+        require_chunks: impl Fn(&SegmentReader, &dyn ChunkSource) -> ReadResult<()>,
+    ) -> ReadResult<(Arc<SegmentReader>, HashMap<ChunkRange, Bytes>)> {
+        let (reader, mut chunks) = (self.open_from_memory(summary)?, HashMap::default());
+        if let Err(ReadError::NeedChunks(ranges)) = require_chunks(&reader, &chunks) {
+            let find_chunk = |range| Some((range, self.loader.cache.get_from_memory(summary.id, range)?));
+            chunks.extend(ranges.into_iter().filter_map(find_chunk));
+            require_chunks(&reader, &chunks)?;
+        }
+        Ok((reader, chunks))
+    }
+
     /// Runs `visit` on the chunks in memory, outside any job.
     pub(crate) fn read_from_memory(
         &self,
         summary: &SegmentSummary,
         visit: &mut SegmentVisitor,
     ) -> ReadResult<()> {
-        let (segment, cache) = (summary.id, &self.loader.cache);
-        let reader = match self.readers.get(&segment) {
-            Some(reader) => reader,
-            None => {
-                let footer = cache.get_from_memory(segment, summary.footer);
-                self.parse_footer(
-                    summary,
-                    footer.ok_or_else(|| ReadError::NeedChunks(vec![summary.footer]))?,
-                )?
-            }
-        };
+        let (segment, cache, reader) = (summary.id, &self.loader.cache, self.open_from_memory(summary)?);
         let (pinned, borrowed, read_ranges) =
             (&HashMap::default(), Arena::with_capacity(16), RefCell::default());
         visit(&reader, &CachedChunks { segment, pinned, cache, borrowed, read_ranges })

@@ -132,6 +132,7 @@ impl SearcherNode {
     fn count_derived_bytes(&self) -> u64 {
         self.count_result_bytes()
             + self.views.count_set_bytes()
+            + self.combined.count_bytes()
             + self.reads.count_reader_bytes()
             + self.reads.column_indexes.count_bytes()
     }
@@ -151,6 +152,7 @@ impl SearcherNode {
             result_cache_hit_count: self.metrics.result_cache_hits.get(),
             executed_segment_count: self.metrics.executed_segments.get(),
             offloaded_segment_count: self.metrics.offloaded_segments.get(),
+            combined_segment_count: self.metrics.combined_segments.get(),
             executed_run_count: self.metrics.executed_runs.get(),
             bytes_from_peers: loader.metrics.peer_bytes.get(),
             bytes_from_owners: loader.metrics.owner_bytes.get(),
@@ -173,6 +175,7 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
         node.environment.sleep(REPORT_INTERVAL).await;
         node.remove_expired_points_in_time();
         node.views.expire_index_sets();
+        node.combined.expire_entries(node.environment.get_monotonic_time());
         node.views
             .take_replaced_segments()
             .into_iter()
@@ -248,6 +251,7 @@ impl Searcher {
                 })
             }),
             cells: CellCache::new(cell_cache_bytes),
+            combined: crate::combined::CombinedCache::new(&config),
             directories: crate::directories::DirectoryLists::new(peers.clone(), &config),
             seen_searches: create_cache(4 << 20, |_| 0),
             prefetch_counts: create_cache(1 << 20, |_| 0),

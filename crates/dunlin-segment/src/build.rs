@@ -1,5 +1,6 @@
 //! Building segments from documents and from other segments.
 
+mod combine;
 mod group_builder;
 mod merge;
 mod merge_group;
@@ -12,6 +13,7 @@ use bytes::Bytes;
 use dunlin_core::{Epoch, Result, SegmentId, SegmentSummary, SequenceNumber, Timestamp};
 use dunlin_schema::Mapping;
 
+pub use self::combine::{ColumnPaths, CombinedInput, CombinedSegment};
 use self::group_builder::{GroupBuilder, RowHeader};
 pub use self::merge::{MergeInput, MergeRowMap, MergedSegment, merge_segments, merge_segments_with_limits};
 pub use self::merge_stream::{MergeStep, StreamingMerge};

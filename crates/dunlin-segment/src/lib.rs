@@ -35,8 +35,9 @@ pub use analyzer::{
 };
 pub use bitmap::Bitmap;
 pub use build::{
-    BuiltSegment, GroupLimits, InputRow, MergeInput, MergeRowMap, MergeStep, MergedSegment, StreamingMerge,
-    build_segment, build_segment_with_limits, build_segments, merge_segments, merge_segments_with_limits,
+    BuiltSegment, ColumnPaths, CombinedInput, CombinedSegment, GroupLimits, InputRow, MergeInput,
+    MergeRowMap, MergeStep, MergedSegment, StreamingMerge, build_segment, build_segment_with_limits,
+    build_segments, merge_segments, merge_segments_with_limits,
 };
 pub use chunk::{ChunkSource, MemoizedChunks, MissingChunks, ReadError, ReadResult, verify_chunk};
 pub use column::{

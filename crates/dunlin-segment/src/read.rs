@@ -49,6 +49,8 @@ pub struct SegmentReader {
     summary: SegmentSummary,
     footer_chunk: Bytes,
     footer: Footer,
+    /// In a combined segment, the section of client ids holds the name of each row's index.
+    pub(crate) has_index_names: bool,
 }
 
 impl std::fmt::Debug for SegmentReader {
@@ -72,7 +74,8 @@ pub fn verify_segment(summary: &SegmentSummary, bytes: &Bytes) -> Result<()> {
 impl SegmentReader {
     /// `footer` is the verified chunk `summary.footer`. The reader keeps it, so sources need not hold it.
     pub fn open(summary: &SegmentSummary, footer: Bytes) -> Result<Self> {
-        Ok(Self { summary: summary.clone(), footer: Footer::decode(summary, &footer)?, footer_chunk: footer })
+        let (footer, footer_chunk) = (Footer::decode(summary, &footer)?, footer);
+        Ok(Self { summary: summary.clone(), footer, footer_chunk, has_index_names: false })
     }
 
     pub fn get_summary(&self) -> &SegmentSummary {
@@ -160,6 +163,11 @@ impl SegmentReader {
         prefix: &str,
     ) -> impl Iterator<Item = ColumnInfo<'a>> + use<'a> {
         self.list_columns_in(self.find_column_range(prefix, |candidate| candidate.starts_with(prefix)))
+    }
+
+    /// The columns of all row groups, each counted once per group.
+    pub fn get_column_count(&self) -> usize {
+        self.footer.column_locations.len()
     }
 
     pub fn get_group_count(&self) -> usize {

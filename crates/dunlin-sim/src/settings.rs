@@ -75,6 +75,7 @@ impl Settings {
             },
             searcher: SearcherConfig {
                 builds_indexes_eagerly: true,
+                min_combined_segment_count: 2,
                 min_run_segment_bytes: 0,
                 max_run_segment_count: 3,
                 max_direct_lookup_segment_count: 0,
@@ -119,6 +120,7 @@ impl Settings {
         let is_distributed = random.draw_bool(0.5);
         let searcher = SearcherConfig {
             builds_indexes_eagerly: true,
+            min_combined_segment_count: 2,
             min_set_index_count: if is_distributed { 2 } else { 64 },
             min_run_segment_bytes: 0,
             max_run_segment_count: 3,

@@ -226,7 +226,9 @@ impl<'a> GroupReader<'a> {
             let create_column = |stored| ValueColumn::new(stored, conversion);
             match source {
                 Source::IndexName => {
-                    columns.push(create_column(StoredColumn::Constant(self.context.index_name)))
+                    let names = self.record_read(self.group.read_index_names())?.flatten();
+                    let constant = StoredColumn::Constant(self.context.index_name);
+                    columns.push(create_column(names.map_or(constant, StoredColumn::Strings)))
                 }
                 Source::Constant(value) => columns.push(create_column(StoredColumn::Constant(value))),
                 Source::Timestamp => {

@@ -296,9 +296,16 @@ impl<'a> GroupReader<'a> {
                 union = leaf.matches_value(&Value::String(value.to_string())).then(|| candidates.clone());
             }
             (Source::IndexName, _) => {
-                union = leaf
-                    .matches_value(&Value::String(self.context.index_name.to_owned()))
-                    .then(|| candidates.clone());
+                let matches_name = |name: &str| leaf.matches_value(&Value::String(name.to_owned()));
+                union = match self.record_read(self.group.read_index_names())?.flatten() {
+                    None => matches_name(self.context.index_name).then(|| candidates.clone()),
+                    Some(names) => {
+                        let mut buffer = Vec::new();
+                        let matches_entry = |entry| matches_name(names.get_entry(entry, &mut buffer));
+                        let entries = Bitmap::from_predicate(names.get_entry_count(), matches_entry);
+                        Some(names.select_entries(None, entries).find_rows(candidates))
+                    }
+                };
             }
             (Source::Columns(path), _) => {
                 for column in self.find_leaf_columns(leaf, path) {

@@ -1,6 +1,7 @@
 //! A request compiled against one schema.
 
 pub(crate) mod aggregation;
+mod column_paths;
 mod cost;
 mod deletion;
 mod directory_condition;

@@ -7,8 +7,9 @@ use dunlin_core::*;
 use dunlin_query::*;
 use dunlin_schema::*;
 use dunlin_segment::{
-    BuiltSegment, GroupLimits, IndexAccess, IndexBudget, InputRow, MergeInput, ReadError, SegmentIndexes,
-    SegmentReader, build_segment_with_limits, merge_segments_with_limits,
+    BuiltSegment, ColumnPaths, CombinedInput, CombinedSegment, GroupLimits, IndexAccess, IndexBudget,
+    InputRow, MergeInput, ReadError, SegmentIndexes, SegmentReader, build_segment_with_limits,
+    merge_segments_with_limits,
 };
 use roaring::RoaringBitmap;
 use serde_json::Value as Json;
@@ -184,9 +185,41 @@ pub enum Access<'a> {
     Plain,
     /// With in-memory indexes, and without collecting hits from a segment that can have none.
     Indexed { builds_eagerly: bool },
+    /// A combined segment of all segments gives the total and the aggregations, if the plan allows. They supply only hits.
+    Combined,
     /// Segments are skipped or answered from their summary or from `cache` where possible. Otherwise their
     /// chunks are fetched in rounds, and the partial result is serialized.
     Optimized { cache: &'a mut HashMap<(SegmentId, u128), PartialResult>, max_round_count: usize },
+}
+
+/// `None` if `segments` have no row, or too many for one combined segment.
+fn search_combined(
+    plan: &SearchPlan,
+    paths: &ColumnPaths,
+    segments: &[Segment],
+) -> Result<Option<PartialResult>> {
+    if !(1..=65_536).contains(&segments.iter().map(|segment| segment.built.summary.row_count).sum::<u32>()) {
+        return Ok(None);
+    }
+    let inputs = segments.iter().map(|Segment { built, reader, .. }| CombinedInput {
+        index_name: INDEX_NAME,
+        reader,
+        source: &built.bytes,
+    });
+    let combined = CombinedSegment::build(&Vec::from_iter(inputs), paths)?;
+    let mut deletes = RoaringBitmap::new();
+    for (position, segment) in segments.iter().enumerate() {
+        deletes.extend(
+            segment.deletes.iter().map(|row| u32::from(combined.get_member_rows(position)[row as usize])),
+        );
+    }
+    let context = SegmentContext {
+        summary: &combined.segment.summary,
+        index_name: "",
+        deletes: Some(&deletes),
+        ..segments[0].create_context(HitMode::Skip)
+    };
+    Ok(Some(plan.search_segment(&context, &combined.reader, &combined.segment.bytes)?))
 }
 
 pub fn run_search<'a>(
@@ -215,6 +248,9 @@ pub fn run_search<'a>(
     };
     let condition = plan.derive_key_condition();
     let is_plain = matches!(access, Access::Plain);
+    let paths = plan.list_column_paths().filter(|_| matches!(access, Access::Combined));
+    let combined = paths.map(|paths| search_combined(&plan, &paths, segments)).transpose()?.flatten();
+    combined.iter().try_for_each(|partial| merged.merge(partial, &request))?;
     for (segment, time_range) in segments.iter().flat_map(|segment| {
         if is_plain { vec![TimeRange::ALL] } else { list_parts(segment) }
             .into_iter()
@@ -227,6 +263,11 @@ pub fn run_search<'a>(
                 &segment.reader,
                 &segment.built.bytes,
             )?,
+            Access::Combined => {
+                let context = SegmentContext { time_range, ..segment.create_context(HitMode::Collect) };
+                let partial = plan.search_segment(&context, &segment.reader, &segment.built.bytes)?;
+                if combined.is_some() { partial.into_hits() } else { partial }
+            }
             &mut Access::Indexed { builds_eagerly } => {
                 let Some(hit_mode) = plan.select_hit_mode(summary, &merged) else { continue };
                 let (indexes, budget) = &segment.indexes;

@@ -181,6 +181,7 @@ impl Fixture {
         for layout in &self.layouts {
             for access in [
                 &mut Access::Plain,
+                &mut Access::Combined,
                 &mut Access::Indexed { builds_eagerly: true },
                 &mut Access::Optimized { cache: &mut self.cache, max_round_count },
             ] {

@@ -59,6 +59,7 @@ impl RootSearch<'_> {
         let RootSearch { node, ticket, indexes, options, .. } = *self;
         let mut start_time =
             if self.request.reads_all_times() { TimeRange::ALL } else { self.time_range }.start;
+        node.metrics.index_sets.inc_by(u64::from(restart_count == 0));
         let mut set = node.views.open_index_set(indexes, start_time);
         let mut binding = self.bind_set(set.merge_field_kinds())?;
         let mut condition = binding.condition.clone();

@@ -5,17 +5,19 @@ use std::ops::Range;
 
 use dunlin_core::{Result, SequenceNumber};
 
-use super::MergeInput;
 use super::group_builder::{EncodedColumn, EncodedGroup, GroupBuilder, RowHeader};
+use super::{ColumnPaths, MergeInput};
 use crate::column::RowSelection;
 use crate::filter::FILTER_UNIT_BYTES;
 use crate::footer::{SYSTEM_SECTION_COUNT, SectionLocation, SystemSection};
 use crate::interner::StringList;
 use crate::read::Column;
 use crate::section::report_malformed;
-use crate::{Bitmap, Number, RowGroup};
+use crate::shapes::SlotFormat;
+use crate::{Bitmap, Number, RowGroup, ValueType};
 
 const UNMAPPED: u32 = u32::MAX;
+const OMITTED: u32 = u32::MAX - 1;
 
 /// Consecutive rows of one input group that are consecutive in the output.
 pub(super) struct GroupRun {
@@ -116,24 +118,44 @@ pub(super) fn regroup_rows(inputs: &[MergeInput<'_>], runs: &[GroupRun]) -> Resu
 
     let mut builder = GroupBuilder::new(row_count);
     builder.headers.resize(row_count, RowHeader::default());
-    builder.shapes.row_shapes.resize(row_count, 0);
-    // Each output column is completed before the next starts, so that its hash table stays in the CPU cache.
-    let mut column_sources = Vec::new();
-    for (source_index, (group, selection)) in sources.iter().enumerate() {
-        let first = column_sources.len();
-        for (position, location) in group.get_column_locations().iter().enumerate() {
-            let info = group.reader.get_column_info(location.column);
-            let path = builder.intern_path(info.path.as_bytes());
-            column_sources.push((builder.get_or_add_column(path, info.value_type), source_index, position));
-        }
-        let column_map: Vec<u32> = column_sources[first..].iter().map(|&(column, ..)| column).collect();
+    for (group, selection) in &sources {
         copy_headers(group, selection, &mut builder)?;
-        copy_shapes(group, selection, &column_map, &mut builder)?;
         if let Some(client_ids) = group.read_client_ids()? {
             builder.client_ids.copy_strings(&client_ids, selection);
         }
     }
     builder.client_ids.sort_by_row(row_count as u32);
+    copy_columns(&sources, None, &mut builder)?;
+    Ok(builder)
+}
+
+/// Copies the columns and shapes of the selected rows to `builder`, which has their headers. With `paths` it copies only
+/// those columns, and of the shapes only the spelling of their numbers.
+pub(super) fn copy_columns(
+    sources: &[(RowGroup<'_>, RowSelection)],
+    paths: Option<&ColumnPaths>,
+    builder: &mut GroupBuilder,
+) -> Result<()> {
+    let row_count = builder.headers.len();
+    builder.shapes.row_shapes.resize(row_count, 0);
+    // Each output column is completed before the next starts, so that its hash table stays in the CPU cache.
+    let (mut column_sources, mut column_map) = (Vec::new(), Vec::new());
+    for (source_index, (group, selection)) in sources.iter().enumerate() {
+        column_map.clear();
+        for (position, location) in group.get_column_locations().iter().enumerate() {
+            let info = group.reader.get_column_info(location.column);
+            if paths.is_some_and(|paths| !paths.contains_path(info.path)) {
+                column_map.push(OMITTED);
+                continue;
+            }
+            let path = builder.intern_path(info.path.as_bytes());
+            let column = builder.get_or_add_column(path, info.value_type);
+            column_sources.push((column, source_index, position));
+            let has_slots = paths.is_none() || info.value_type != ValueType::String;
+            column_map.push(if has_slots { column } else { OMITTED });
+        }
+        copy_shapes(group, selection, &column_map, paths.is_none(), builder)?;
+    }
     column_sources.sort_unstable();
     for parts in column_sources.chunk_by(|left, right| left.0 == right.0) {
         let output = &mut builder.columns[parts[0].0 as usize];
@@ -154,7 +176,7 @@ pub(super) fn regroup_rows(inputs: &[MergeInput<'_>], runs: &[GroupRun]) -> Resu
         }
         output.sort_by_row(row_count as u32);
     }
-    Ok(builder)
+    Ok(())
 }
 
 fn copy_headers(group: &RowGroup<'_>, selection: &RowSelection, builder: &mut GroupBuilder) -> Result<()> {
@@ -174,11 +196,12 @@ fn copy_headers(group: &RowGroup<'_>, selection: &RowSelection, builder: &mut Gr
     Ok(())
 }
 
-/// `column_map` has the builder's column for each position among the group's columns.
+/// `column_map` has the builder's column for each position among the group's columns, or `OMITTED`.
 fn copy_shapes(
     group: &RowGroup<'_>,
     selection: &RowSelection,
     column_map: &[u32],
+    keeps_plain_literals: bool,
     builder: &mut GroupBuilder,
 ) -> Result<()> {
     let (source, output) = (group.read_shapes()?, &mut builder.shapes);
@@ -194,12 +217,22 @@ fn copy_shapes(
                     let format = source.get_format(slot);
                     let column = if format.has_column() {
                         *column_map.get(source.columns.get(slot) as usize)?
-                    } else {
+                    } else if keeps_plain_literals {
                         0
+                    } else {
+                        OMITTED
                     };
-                    *mapped_slot = output.intern_slot(column, format, source.literals.get(slot));
+                    *mapped_slot = match column {
+                        OMITTED => OMITTED,
+                        _ if keeps_plain_literals || format == SlotFormat::Irregular => {
+                            output.intern_slot(column, format, source.literals.get(slot))
+                        }
+                        _ => output.intern_slot(column, format, &[]),
+                    };
                 }
-                output.push_slot(*mapped_slot);
+                if *mapped_slot != OMITTED {
+                    output.push_slot(*mapped_slot);
+                }
             }
             *mapped_shape = output.end_shape();
         }

@@ -82,6 +82,12 @@ impl ColumnBuilder {
         }
     }
 
+    /// Gives each of `rows` the value `string`. The column must have no pending strings.
+    pub fn push_repeated_string(&mut self, rows: &[u16], string: &[u8]) {
+        self.rows.extend_from_slice(rows);
+        self.values.resize(self.rows.len(), self.entries.intern(string).into());
+    }
+
     /// Must follow the last [`Self::push_string`].
     pub fn flush_strings(&mut self) {
         self.entries.intern_batch(&mut self.pending_strings, |id| self.values.push(id.into()));

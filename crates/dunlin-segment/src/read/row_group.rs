@@ -124,6 +124,17 @@ impl<'a> RowGroup<'a> {
         self.require_sections(self.list_all_sections())
     }
 
+    /// Fails with the missing chunks of the timestamps, the shapes, and the values at the selected paths.
+    pub(crate) fn require_value_sections(&self, is_selected: impl Fn(&str) -> bool) -> ReadResult<()> {
+        let system_sections = [SystemSection::Timestamps, SystemSection::Shapes]
+            .map(|section| self.entry.system_sections[section as usize]);
+        let columns = self.get_column_locations().iter();
+        let columns =
+            columns.filter(|location| is_selected(self.reader.get_column_info(location.column).path));
+        let column_sections = columns.flat_map(|location| [location.sections[0], location.sections[1]]);
+        self.require_sections(system_sections.into_iter().chain(column_sections))
+    }
+
     /// The offset of the first chunk that holds a section of this group.
     pub(crate) fn get_first_offset(&self) -> u64 {
         let sections = self.list_all_sections().filter(|location| location.length > 0);
@@ -239,6 +250,11 @@ impl<'a> RowGroup<'a> {
 
     pub fn read_client_ids(&self) -> ReadResult<Option<StringColumn<'a>>> {
         Ok(self.open_client_ids(self.read_system_section(SystemSection::ClientIds)?)?)
+    }
+
+    /// The name of each row's index. `None` unless this is the group of a [`crate::CombinedSegment`].
+    pub fn read_index_names(&self) -> ReadResult<Option<StringColumn<'a>>> {
+        if self.reader.has_index_names { self.read_client_ids() } else { Ok(None) }
     }
 
     pub(super) fn open_client_ids(&self, section: Section<'a>) -> Result<Option<StringColumn<'a>>> {

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use dunlin_catalog::{AutoCreate, ResolveOptions};
+use dunlin_catalog::{AutoCreate, IndexSettings, ResolveOptions, Retention};
+use dunlin_cluster::Role;
 use dunlin_core::{Result, format_error};
 use dunlin_protocol::WriteCondition;
+use dunlin_query::{AggregationResult, BucketKey};
 use dunlin_router::{BulkWrite, ItemAction, TargetName, WriteItem};
 use dunlin_searcher::{SearchCall, SearchOptions};
 use serde_json::{Value, json};
@@ -72,6 +74,76 @@ impl Client {
             return Err(format_error!(Internal, "{query} matches {actual:?}, expected {expected:?}"));
         }
         Ok(())
+    }
+
+    /// Compares the newest hits, and the count and the sum of `number` by index, of the rows that `query` selects from the
+    /// indexes whose number starts with `prefix`.
+    async fn check_set_aggregation(
+        &self,
+        (prefix, query): (&str, Value),
+        documents: &Documents,
+        is_match: impl Fn(usize, &Value) -> bool,
+    ) -> Result<()> {
+        let hit_count = documents.len() % 2 * 3;
+        let sums = json!({"sum": {"sum": {"field": "number"}}});
+        let aggregations = json!({"indexes": {"terms": {"field": "_index", "size": 1_000}, "aggs": sums}});
+        let body =
+            json!({"size": hit_count, "sort": [{"number": "desc"}], "query": query, "aggs": aggregations});
+        let request = dunlin_dsl::parse_search(body.to_string().as_bytes(), &[], 0)?.request;
+        let options = SearchOptions { wait_for_writes: true, ..SearchOptions::default() };
+        let call = SearchCall { target: create_target(&format!("set-{prefix}*")), request, options };
+        let result =
+            self.send_request(|clients| async move { clients.search.search(call).await }).await?.result;
+        let (mut actual, mut expected) = (BTreeMap::new(), BTreeMap::<_, (u64, f64)>::new());
+        if let [AggregationResult::Buckets { buckets, .. }] = &result.aggregations[..] {
+            for bucket in buckets {
+                if let [AggregationResult::Metric { value: Some(sum), .. }] = bucket.children[..] {
+                    actual.insert(bucket.key.clone(), (bucket.doc_count, sum));
+                }
+            }
+        }
+        let mut numbers = Vec::new();
+        for (&(index, _), document) in documents {
+            if index.to_string().starts_with(prefix) && is_match(index, document) {
+                let key = BucketKey::Value(dunlin_query::Value::String(format!("set-{index}")));
+                let ((count, sum), number) = (expected.entry(key).or_default(), document["number"].as_f64());
+                (*count, *sum) = (*count + 1, *sum + number.unwrap_or_default());
+                numbers.push(number);
+            }
+        }
+        let hit_numbers = Vec::from_iter(result.hits.iter().map(|hit| hit.sort_values[0].to_f64()));
+        numbers.sort_by(|left, right| right.partial_cmp(left).unwrap_or(std::cmp::Ordering::Equal));
+        numbers.truncate(hit_count);
+        if (&actual, &hit_numbers) != (&expected, &numbers) {
+            return Err(format_error!(
+                Internal,
+                "{body} gives {hit_numbers:?} and {actual:?}, expected {numbers:?} and {expected:?}"
+            ));
+        }
+        Ok(())
+    }
+
+    async fn check_random_aggregation(
+        &self,
+        random: &mut fastrand::Rng,
+        documents: &Documents,
+    ) -> Result<()> {
+        let prefix = random.choice(["", "", "", "1"]).unwrap_or_default();
+        let start = self.get_indexer().environment.get_wall_time() / 1_000_000 - random.i64(0..9_000_000);
+        let (kind, trace) = (random.u8(..4), format_trace(random.u64(..TRACE_COUNT)));
+        let text = ["level:INFO", "NOT level:INFO", "NOT _index:set-2*", &format!("done AND NOT {trace}")]
+            [usize::from(kind)]
+        .to_owned();
+        let filter = json!([{"range": {"@timestamp": {"gte": start}}}, {"query_string": {"query": text}}]);
+        let is_match = |index: usize, document: &Value| {
+            document["@timestamp"].as_i64() >= Some(start)
+                && match kind {
+                    0 | 1 => (document["level"] == "INFO") == (kind == 0),
+                    2 => !index.to_string().starts_with('2'),
+                    _ => document["message"].as_str().is_some_and(|text| !text.contains(&trace)),
+                }
+        };
+        self.check_set_aggregation((prefix, json!({"bool": {"filter": filter}})), documents, is_match).await
     }
 
     fn count_built_segments(&self) -> u64 {
@@ -152,6 +224,9 @@ impl Client {
                 3..10 => continue,
                 _ => {}
             }
+            for _ in 0..3 {
+                self.check_random_aggregation(&mut random, &documents).await?;
+            }
             let trace = format_trace(random.u64(..TRACE_COUNT));
             let has_trace =
                 |document: &Value| document["message"].as_str().is_some_and(|text| text.contains(&trace));
@@ -178,6 +253,32 @@ impl Client {
                 _ => {}
             }
         }
-        Ok(())
+        cluster.collect_metrics(&cluster.list_nodes(Some(Role::Searcher))[0]);
+        match cluster.get_count("metric search_combined_segments") {
+            count @ ..1_000 => {
+                Err(format_error!(Internal, "{count} segments were searched combined, expected 1,000"))
+            }
+            _ => self.check_set_expiry(&mut random, documents).await,
+        }
+    }
+
+    /// Lets all rows of the indexes with even numbers expire.
+    async fn check_set_expiry(&self, random: &mut fastrand::Rng, mut documents: Documents) -> Result<()> {
+        let expired = BTreeSet::from_iter(documents.keys().map(|key| key.0).filter(|index| index % 2 == 0));
+        for index in expired {
+            self.send_request(|clients| async move {
+                let uuid = clients.catalog.get_index(&format!("set-{index}")).await?.uuid;
+                let settings =
+                    IndexSettings { retention: Some(Retention::Seconds(60)), ..IndexSettings::default() };
+                clients.catalog.update_settings(vec![uuid], settings).await
+            })
+            .await?;
+        }
+        documents.retain(|key, _| key.0 % 2 != 0);
+        self.cluster.executor.sleep_seconds(180.0).await;
+        for _ in 0..8 {
+            self.check_random_aggregation(random, &documents).await?;
+        }
+        self.check_set_search(json!({"match": {"message": "done"}}), &documents, |_| true).await
     }
 }
