@@ -5,6 +5,7 @@
 mod assignment;
 mod coordinator;
 mod delay_meter;
+mod demand;
 mod forwarded_reads;
 mod leader_record;
 mod lineage;
@@ -17,6 +18,7 @@ mod update_log;
 
 pub use assignment::*;
 pub use coordinator::{Coordinator, CoordinatorConfig};
+pub use demand::{Demand, DemandMeter, DemandMeters};
 pub use lineage::Lineage;
 pub use membership::{Membership, MembershipConfig};
 pub use rpc::*;

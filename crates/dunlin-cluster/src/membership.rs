@@ -25,6 +25,7 @@ pub(crate) use self::link_probes::OBSERVER_COUNT;
 use self::peer_updates::RecordObservation;
 use self::relay::{RELAY_RETRY_DELAY, RELAY_TIMEOUT, RelayState};
 use crate::delay_meter::DelayMeter;
+use crate::demand::DemandMeters;
 use crate::leader_record::{LeaderLocation, LeaderRecord};
 use crate::messages::*;
 use crate::update_log::UpdateLog;
@@ -74,6 +75,7 @@ struct Link {
     state_changed: Notify,
     local: Mutex<LocalState>,
     delay_meter: DelayMeter,
+    demand_meters: DemandMeters,
     /// Replaces the pending heartbeat, whose content or target is outdated.
     heartbeat_outdated: Notify,
     heartbeat_failed: Notify,
@@ -218,6 +220,7 @@ impl Membership {
                 is_static,
             }),
             delay_meter: DelayMeter::default(),
+            demand_meters: DemandMeters::default(),
             heartbeat_outdated: Notify::new(),
             heartbeat_failed: Notify::new(),
             relay: RelayState::default(),
@@ -355,6 +358,11 @@ impl Membership {
         if std::mem::replace(&mut self.link.local.lock().member.status, status) != status {
             self.link.heartbeat_outdated.notify_waiters();
         }
+    }
+
+    /// Heartbeats carry their sums.
+    pub fn get_demand_meters(&self) -> &DemandMeters {
+        &self.link.demand_meters
     }
 
     /// Replaces the report that heartbeats carry. Call it about once a second, and when the served shards change.
@@ -685,6 +693,8 @@ impl Link {
                 delays: self.delay_meter.get_delays(),
                 load: LoadReport {
                     is_store_unreachable: load.is_store_unreachable || !unreachable_stores.is_empty(),
+                    search_demand: self.demand_meters.searches.take_sample(send_time),
+                    write_demand: self.demand_meters.writes.take_sample(send_time),
                     ..load.clone()
                 },
                 unreachable_indexers: unreachable_indexers.clone(),

@@ -265,8 +265,9 @@ pub struct LoadReport {
     pub queue_pressure: f32,
     /// The fraction of recent requests that were refused as `Overloaded`.
     pub refused_fraction: f32,
-    /// Searchers: 1 minus the ratio of recent answers to recent requests. Queueing and timeouts raise it too.
-    pub unanswered_fraction: f32,
+    /// Of the searches with this node as their root, and of the writes that it receives. Its membership sets both.
+    pub search_demand: crate::Demand,
+    pub write_demand: crate::Demand,
     /// Indexers: the mean duration of recent log uploads, if there were any.
     pub log_upload_duration: Option<Duration>,
 }

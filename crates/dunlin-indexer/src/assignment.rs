@@ -369,8 +369,8 @@ impl Supervisor {
             is_store_throttling: now - self.log.get_last_throttle_time() < STORE_OUTAGE_THRESHOLD,
             // In a store outage only the indexers that get writes refuse any, and they are no outliers.
             refused_fraction: if has_failing_probes { 0.0 } else { self.refused_fraction },
-            unanswered_fraction: 0.0,
             log_upload_duration: self.log.get_upload_duration(),
+            ..LoadReport::default()
         });
     }
 }

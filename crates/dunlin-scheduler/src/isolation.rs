@@ -207,12 +207,16 @@ mod tests {
             let query = Query::Bool(BoolQuery { should, ..BoolQuery::default() });
             let request = SearchRequest { query, ..SearchRequest::default() };
             let start_heavy = || environment.sleep(Duration::from_secs(1)).map(|()| Ok("heavy")).boxed();
-            let ticket = scheduler.admit_search(1).unwrap();
+            let ticket = scheduler.admit_search(1, crate::SearchPriority::default()).unwrap();
             let class = isolation.run_search(&ticket, &request, async || Ok("ordinary"), start_heavy).await;
             assert_eq!(class, Ok(expected_class));
             // Only the size of a `terms` aggregation demotes a tenant.
             assert_eq!(
-                isolation.check_result_size(&scheduler.admit_search(1).unwrap(), &request, usize::MAX),
+                isolation.check_result_size(
+                    &scheduler.admit_search(1, crate::SearchPriority::default()).unwrap(),
+                    &request,
+                    usize::MAX
+                ),
                 Ok(())
             );
         }

@@ -1,8 +1,12 @@
 //! Admits searches, decides when each gets a core (`scheduler`), and keeps heavy ones off the threads that serve the
-//! others (`isolation`).
+//! others (`isolation`). `overload` tells a lasting overload from a burst, and ranks a tenant's searches in it.
 
 mod isolation;
+mod overload;
+mod priority_gate;
 mod scheduler;
 
 pub use isolation::*;
+pub use overload::*;
+pub use priority_gate::*;
 pub use scheduler::*;

@@ -2,7 +2,8 @@
 //!
 //! A search is admitted on arrival, and again once its size is known. It takes a [`Slot`] for each slice of CPU work, and
 //! holds none while it waits for a view, a peer or the store. Free slots go to the tenant that has used the least CPU time,
-//! and within a tenant to the earliest deadline, which recedes as a search uses CPU time.
+//! and within a tenant to the earliest deadline, which recedes as a search uses CPU time. In an overload a search's
+//! [`SearchPriority`] decides whether it is refused on arrival, and which overdue search runs first.
 //!
 //! Invariants: a lane has at least one slot per core; a waiter implies that none of them is free; dropping a
 //! [`Ticket`], a [`Slot`] or a pending `acquire_slot` releases what it holds.
@@ -22,6 +23,7 @@ use tokio::sync::oneshot;
 
 use self::store_waiters::StoreWaiters;
 use self::work_in_progress::{MIN_LONG_COST, WorkClass, WorkInProgress};
+use crate::{ByPriority, OverloadDetector, PriorityOrder, SearchPriority};
 
 #[derive(Clone, Debug)]
 pub struct SchedulerConfig {
@@ -79,8 +81,12 @@ const QUEUE_DELAY_LIFETIME: Duration = Duration::from_millis(200);
 const STANDING_QUEUE_PERIOD: Duration = Duration::from_secs(4);
 const SHORT_QUEUE_DELAY: Duration = Duration::from_millis(30);
 const STANDING_COUNT_PER_CORE: usize = 64;
-/// That limit shortens the queue itself, so it lasts until it has refused nothing for this long.
-const STANDING_COOL_DOWN: Duration = Duration::from_secs(3);
+/// From this delay on, that limit starts as soon as the queue keeps growing.
+const GROWING_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// That limit admits this many searches of each tenant and priority, so that no priority starves.
+const MIN_STANDING_COUNT_PER_CORE: usize = 4;
+/// A search that has waited longer than this is refused only if it is a scan.
+const MAX_REFUSAL_AGE: Duration = Duration::from_millis(150);
 /// The counts of recent searches are halved at this total.
 const MAX_RECENT_COUNT: usize = 4_096;
 /// With fewer slots held and awaited, the cores are not what blocked searches lack.
@@ -112,8 +118,8 @@ pub enum Phase {
     LeafCpu,
 }
 
-/// The deadline and a unique number.
-type WaiterKey = (MonotonicTime, u64);
+/// The priority, the deadline and a unique number.
+type WaiterKey = (SearchPriority, MonotonicTime, u64);
 
 /// When a slot was granted, and the lane's `busy_time` then.
 type Grant = (MonotonicTime, Duration);
@@ -129,6 +135,7 @@ struct Waiter {
 struct TenantQueue {
     virtual_time: Duration,
     waiters: BTreeMap<WaiterKey, Waiter>,
+    order: PriorityOrder,
 }
 
 #[derive(Default)]
@@ -160,12 +167,13 @@ struct State {
     lanes: [LaneState; 3],
     work: WorkInProgress,
     store_waiters: StoreWaiters,
-    admitted_counts: HashMap<u64, usize>,
+    admitted_counts: HashMap<u64, ByPriority<usize>>,
     admitted_count: usize,
+    priority_counts: ByPriority<usize>,
     admission_count: u64,
     next_waiter_number: u64,
     time_since_yield: Duration,
-    standing_end_time: MonotonicTime,
+    overload: OverloadDetector,
     /// The searches that were lately admitted behind others, by tenant and in total.
     recent_counts: HashMap<u64, usize>,
     recent_count: usize,
@@ -175,11 +183,18 @@ impl State {
     /// Whether `tenant` has under half of the mean number of searches, either in progress or lately. The latter keeps a
     /// tenant small while its searches accumulate in a stall, up to its recent count and four times `standing_count`.
     fn is_small_tenant(&self, tenant: u64, standing_count: usize) -> bool {
-        let get_count = |counts: &HashMap<u64, usize>| counts.get(&tenant).copied().unwrap_or(0) + 1;
-        let is_small = |counts, total_count| 2 * get_count(counts) * counts.len() <= total_count;
-        is_small(&self.admitted_counts, self.admitted_count)
-            || is_small(&self.recent_counts, self.recent_count)
-                && get_count(&self.admitted_counts) < get_count(&self.recent_counts).min(4 * standing_count)
+        let admitted_count = self.admitted_counts.get(&tenant).map_or(0, ByPriority::sum_all) + 1;
+        let recent_count = self.recent_counts.get(&tenant).copied().unwrap_or(0) + 1;
+        2 * admitted_count * self.admitted_counts.len() <= self.admitted_count
+            || 2 * recent_count * self.recent_counts.len() <= self.recent_count
+                && admitted_count < recent_count.min(4 * standing_count)
+    }
+
+    /// How long a search has lately waited for cores, and in the runtime's queue.
+    fn get_total_delay(&self, now: MonotonicTime) -> Duration {
+        let [inline, pool, _] = &self.lanes;
+        let lanes = [inline, pool].into_iter().filter(|lane| now - lane.queue_delay.1 < QUEUE_DELAY_LIFETIME);
+        lanes.map(|lane| lane.queue_delay.0 + lane.pass_time * PASSES_PER_SEARCH).sum()
     }
 
     fn count_recent_search(&mut self, tenant: u64) {
@@ -205,6 +220,9 @@ pub struct Scheduler {
 pub struct Ticket {
     scheduler: Arc<Scheduler>,
     tenant: u64,
+    pub priority: SearchPriority,
+    /// See `MIN_STANDING_COUNT_PER_CORE`.
+    is_reserved: bool,
     is_leaf: bool,
     is_heavy: AtomicBool,
     /// Set by `admit_work`.
@@ -242,12 +260,26 @@ pub struct QueueState {
 }
 
 impl TenantQueue {
-    fn take_next_waiter(&mut self, max_sharing_count: usize) -> Option<Waiter> {
-        if self.waiters.len() <= max_sharing_count {
-            return Some(self.waiters.pop_first()?.1);
-        }
-        let (&key, _) = self.waiters.iter().min_by_key(|(_, waiter)| waiter.arrival_time)?;
-        self.waiters.remove(&key)
+    /// Returns the next waiter, and the due time of the one that would be next without priorities.
+    fn take_next_waiter(
+        &mut self,
+        max_sharing_count: usize,
+        now: MonotonicTime,
+    ) -> Option<(Waiter, MonotonicTime)> {
+        let is_sharing = self.waiters.len() <= max_sharing_count;
+        let heads = SearchPriority::ALL.map(|priority| {
+            let waiters = self.waiters.range((priority, MonotonicTime::default(), 0)..);
+            let mut waiters = waiters.take_while(|(key, _)| key.0 == priority);
+            match is_sharing {
+                true => waiters.next().map(|(key, _)| (key.1, key.2, *key)),
+                false => waiters.map(|(key, waiter)| (waiter.arrival_time, key.2, *key)).min(),
+            }
+        });
+        let (first_time, _, first_key) = heads.into_iter().flatten().min()?;
+        let due_time = self.waiters.get(&first_key)?.due_time;
+        let urgent_key = (heads.into_iter().flatten().map(|head| head.2).find(|key| key.1 <= now))
+            .filter(|_| self.order.is_prioritized(now - first_time));
+        Some((self.waiters.remove(&urgent_key.unwrap_or(first_key))?, due_time))
     }
 }
 
@@ -323,11 +355,12 @@ impl LaneState {
         let max_sharing_count =
             if self.is_inline { usize::MAX } else { self.slot_count * MAX_SHARING_WAITERS_PER_SLOT };
         while let Some((virtual_time, tenant)) = self.select_next_tenant(now)
-            && let Some(waiter) = self.update_queue(tenant, |queue| queue.take_next_waiter(max_sharing_count))
+            && let Some((waiter, due_time)) =
+                self.update_queue(tenant, |queue| queue.take_next_waiter(max_sharing_count, now))
         {
             self.virtual_time = self.virtual_time.max(virtual_time);
             self.take_slot(tenant, now);
-            self.record_delay(now - waiter.due_time, now);
+            self.record_delay(now - due_time, now);
             let _ = waiter.sender.send((now, self.busy_time));
         }
     }
@@ -360,13 +393,13 @@ impl Scheduler {
     }
 
     /// Admits a search of `tenant`, or refuses it with `Overloaded` before it has cost anything.
-    pub fn admit_search(self: &Arc<Self>, tenant: u64) -> Result<Ticket> {
-        self.admit_request(tenant, false)
+    pub fn admit_search(self: &Arc<Self>, tenant: u64, priority: SearchPriority) -> Result<Ticket> {
+        self.admit_request(tenant, priority, false)
     }
 
     /// Admits part of a search that a root has admitted. Refusing it would waste the other parts.
-    pub fn admit_leaf_request(self: &Arc<Self>, tenant: u64) -> Result<Ticket> {
-        self.admit_request(tenant, true)
+    pub fn admit_leaf_request(self: &Arc<Self>, tenant: u64, priority: SearchPriority) -> Result<Ticket> {
+        self.admit_request(tenant, priority, true)
     }
 
     /// Whether most searches wait for something other than a core, as on a node with an empty cache.
@@ -377,30 +410,68 @@ impl Scheduler {
             && slot_count < MIN_CONGESTED_SLOTS_PER_CORE * self.environment.get_core_count()
     }
 
-    fn admit_request(self: &Arc<Self>, tenant: u64, is_leaf: bool) -> Result<Ticket> {
+    /// Refuses a search in a lasting overload, unless few of its priority, or of its tenant, are in progress.
+    fn check_standing_limit(
+        &self,
+        state: &mut State,
+        (tenant, priority): (u64, SearchPriority),
+        now: MonotonicTime,
+    ) -> Result<()> {
+        let (is_blocked, delay) = (self.is_mostly_blocked(state), state.get_total_delay(now));
+        let is_growing = state.overload.record_arrival(
+            state.admitted_count,
+            !is_blocked && delay >= SHORT_QUEUE_DELAY,
+            now,
+        );
+        let lane = &state.lanes[Lane::Inline as usize];
+        let is_overloaded = state.overload.is_overloaded(now)
+            || is_growing && delay >= GROWING_QUEUE_DELAY
+            || lane.queue_delay.1 - lane.short_queue_time > STANDING_QUEUE_PERIOD;
+        if is_blocked || !is_overloaded {
+            return Ok(());
+        }
+        let core_count = self.environment.get_core_count();
+        let (standing_count, tenant_counts) = (
+            STANDING_COUNT_PER_CORE * core_count,
+            state.admitted_counts.get(&tenant).copied().unwrap_or_default(),
+        );
+        let (total_count, tenant_count) =
+            (state.priority_counts.sum_through(priority), tenant_counts.sum_through(priority));
+        let limit = standing_count * priority.get_limit_factor();
+        if total_count + tenant_count < limit
+            || tenant_counts[priority] < MIN_STANDING_COUNT_PER_CORE * core_count
+            || state.is_small_tenant(tenant, standing_count)
+        {
+            return Ok(());
+        }
+        state.overload.record_refusal(now);
+        Err(format_error!(
+            Overloaded,
+            "the searcher has {total_count} searches of this or a higher priority in progress, {tenant_count} of them \
+             for this tenant (the limit is {limit} in a lasting overload)"
+        ))
+    }
+
+    fn admit_request(
+        self: &Arc<Self>,
+        tenant: u64,
+        priority: SearchPriority,
+        is_leaf: bool,
+    ) -> Result<Ticket> {
         let now = self.environment.get_monotonic_time();
         let mut state = self.state.lock();
-        let (lane, max_count) = (&state.lanes[Lane::Inline as usize], self.max_admitted_count);
-        let is_exempt = is_leaf || self.is_mostly_blocked(&state);
-        let tenant_count = state.admitted_counts.get(&tenant).copied().unwrap_or(0);
-        let standing_count = STANDING_COUNT_PER_CORE * self.environment.get_core_count();
-        if !is_exempt
-            && state.admitted_count + tenant_count >= standing_count
-            && (now < state.standing_end_time
-                || lane.queue_delay.1 - lane.short_queue_time > STANDING_QUEUE_PERIOD)
-            && !state.is_small_tenant(tenant, standing_count)
-        {
-            state.standing_end_time = now + STANDING_COOL_DOWN;
-            return Err(format_error!(
-                Overloaded,
-                "the searcher has {} searches in progress, {tenant_count} of them for this tenant \
-                 (the limit is {standing_count} in a lasting overload)",
-                state.admitted_count
-            ));
+        let counts = state.admitted_counts.get(&tenant).copied().unwrap_or_default();
+        let is_reserved = counts[priority] < MIN_STANDING_COUNT_PER_CORE * self.environment.get_core_count();
+        if !is_leaf {
+            self.check_standing_limit(&mut state, (tenant, priority), now)?;
+            if !is_reserved
+                && !self.is_mostly_blocked(&state)
+                && state.lanes[Lane::Inline as usize].waiter_count > 0
+            {
+                state.work.check_capacity((tenant, priority), Duration::ZERO, false, now)?;
+            }
         }
-        if !is_exempt && lane.waiter_count > 0 {
-            state.work.check_capacity(tenant, Duration::ZERO, false, now)?;
-        }
+        let (tenant_count, max_count) = (counts.sum_all(), self.max_admitted_count);
         // One tenant gets at most half of what the others leave, so a new tenant always finds room.
         if state.admitted_count + tenant_count >= max_count {
             return Err(format_error!(
@@ -415,10 +486,13 @@ impl Scheduler {
         }
         state.admitted_count += 1;
         state.admission_count += 1;
-        state.admitted_counts.insert(tenant, tenant_count + 1);
+        state.priority_counts[priority] += 1;
+        state.admitted_counts.entry(tenant).or_default()[priority] += 1;
         Ok(Ticket {
             scheduler: self.clone(),
             tenant,
+            priority,
+            is_reserved,
             is_leaf,
             blocked_phase_count: AtomicUsize::new(0),
             max_leaf_cpu_nanos: AtomicU64::new(0),
@@ -443,6 +517,11 @@ impl Scheduler {
             .filter(|(_, update_time)| now - *update_time < QUEUE_DELAY_LIFETIME)
             .map(|(delay, _)| delay)
             .sum()
+    }
+
+    /// Whether searches have lately waited for a core.
+    pub fn is_congested(&self) -> bool {
+        self.state.lock().get_total_delay(self.environment.get_monotonic_time()) >= SHORT_QUEUE_DELAY
     }
 
     pub fn get_queue_state(&self) -> QueueState {
@@ -528,12 +607,19 @@ impl Ticket {
     pub fn admit_work(&self, estimate: Duration) -> Result<()> {
         if self.work_class.get().is_none() {
             let estimate_magnitude = estimate.as_micros().max(1).ilog2();
-            let class = WorkClass { tenant: self.tenant, estimate_magnitude, is_leaf: self.is_leaf };
+            let class = WorkClass {
+                tenant: self.tenant,
+                priority: self.priority,
+                estimate_magnitude,
+                is_leaf: self.is_leaf,
+            };
             let (now, mut state) =
                 (self.scheduler.environment.get_monotonic_time(), self.scheduler.state.lock());
             let min_refused_cost = match state.lanes[Lane::Inline as usize].waiter_count {
+                _ if !self.is_leaf && now - self.arrival_time > MAX_REFUSAL_AGE => MAX_SHARING_USED_TIME,
                 _ if self.scheduler.is_mostly_blocked(&state) => MAX_SHARING_USED_TIME,
                 0 => MIN_LONG_COST,
+                _ if self.is_reserved => MIN_LONG_COST,
                 _ => Duration::ZERO,
             };
             state.work.add_search(class, estimate, min_refused_cost, now)?;
@@ -683,8 +769,8 @@ impl Ticket {
         used_time: Duration,
     ) -> Option<(PendingSlot<'_>, oneshot::Receiver<Grant>)> {
         let state = &mut *self.scheduler.state.lock();
-        let lane_state = &mut state.lanes[lane as usize];
         let now = self.scheduler.environment.get_monotonic_time();
+        let lane_state = &mut state.lanes[lane as usize];
         if lane_state.taken_slot_count < lane_state.slot_count
             || lane_state.has_extra_slot(now) && !lane_state.has_holder(self.tenant)
         {
@@ -692,13 +778,11 @@ impl Ticket {
             return None;
         }
         state.next_waiter_number += 1;
-        let key = (self.arrival_time + used_time * DEADLINE_FACTOR, state.next_waiter_number);
+        let deadline = self.arrival_time + used_time * DEADLINE_FACTOR;
+        let key = (self.priority, deadline, state.next_waiter_number);
         let (sender, receiver) = oneshot::channel();
-        lane_state.update_queue(self.tenant, |queue| {
-            queue
-                .waiters
-                .insert(key, Waiter { due_time: now.max(key.0), arrival_time: self.arrival_time, sender })
-        });
+        let waiter = Waiter { due_time: now.max(deadline), arrival_time: self.arrival_time, sender };
+        lane_state.update_queue(self.tenant, |queue| queue.waiters.insert(key, waiter));
         Some((PendingSlot { ticket: self, lane, key }, receiver))
     }
 }
@@ -717,8 +801,9 @@ impl Drop for Ticket {
             state.store_waiters.remove_ticket(self.tenant, id);
         }
         state.admitted_count -= 1;
+        state.priority_counts[self.priority] -= 1;
         match state.admitted_counts.get_mut(&self.tenant) {
-            Some(count) if *count > 1 => *count -= 1,
+            Some(counts) if counts.sum_all() > 1 => counts[self.priority] -= 1,
             _ => {
                 state.admitted_counts.remove(&self.tenant);
                 state.lanes.iter_mut().for_each(|lane| drop(lane.queues.remove(&self.tenant)));

@@ -3,6 +3,7 @@
 mod stale_replicas;
 mod wide_admission;
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -437,6 +438,7 @@ impl SearchClient {
                 random,
             },
         };
+        let has_called_root = AtomicBool::new(false);
         let attempt = async || {
             let topology = self.peers.topology.get_topology();
             // The root of a longer range caches a long view of every shard, so one unit's replicas take all of those.
@@ -471,6 +473,7 @@ impl SearchClient {
                     request: request.clone(),
                     options: SearchOptions { timeout, ..options.clone() },
                     unit: root_unit,
+                    is_repeated_attempt: has_called_root.swap(true, Ordering::Relaxed),
                 };
                 async move { self.call_root(root, &call).await }
             };
@@ -554,8 +557,10 @@ impl SearchClient {
         keep_alive.map(validate_keep_alive).transpose()?;
         let id = PointInTimeId::decode(id)?;
         let target = RootTarget::PointInTime { number: id.number, keep_alive };
-        let (call, environment) =
-            (RootRequest { target, request, options, unit: None }, &self.peers.environment);
+        let (call, environment) = (
+            RootRequest { target, request, options, unit: None, is_repeated_attempt: false },
+            &self.peers.environment,
+        );
         let start_time = environment.get_monotonic_time();
         let call_holder = |holder: &Arc<Member>| {
             let (holder, mut call, elapsed_time) =

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use dunlin_core::{Environment, MonotonicTime, Result, ShardId, format_error};
 use dunlin_protocol::IndexMetadata;
+use dunlin_scheduler::{GatePermit, PriorityGate, SearchPriority};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::shard_kinds::ShardKinds;
 use crate::topology::Topology;
@@ -25,9 +25,8 @@ const MAX_CALLS_PER_CORE: usize = 128;
 const MIN_SEARCHES_PER_CORE: usize = 4;
 /// Outlasts the backlog of a failover or a cold start.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(6);
-/// The timeout for `OVERLOAD_PERIOD` after a refusal. In a lasting overload, waiting longer helps nobody.
-const OVERLOADED_QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
-const OVERLOAD_PERIOD: Duration = Duration::from_secs(2);
+/// Without an answer for this long, the queue grows because of an outage.
+const MAX_ANSWER_GAP: Duration = Duration::from_secs(1);
 /// The factors by which a replica's refusal and an answer change the weight of a call. At most one search in 20 is then
 /// refused after it has started.
 const REFUSAL_WEIGHT_FACTOR: f32 = 1.25;
@@ -36,7 +35,7 @@ const ANSWER_WEIGHT_FACTOR: f32 = 0.99;
 const NEW_SHARD_PERIOD: Duration = Duration::from_secs(3);
 
 pub(crate) struct FanOut {
-    permits: Semaphore,
+    permits: PriorityGate,
     state: Mutex<State>,
     pub shard_kinds: Mutex<Arc<ShardKinds>>,
 }
@@ -46,50 +45,52 @@ struct State {
     answer_time: MonotonicTime,
     /// A call takes this many permits more than one.
     added_weight: f32,
-    refusal_time: MonotonicTime,
     /// The shard count before the index last grew, and the time until which its new shards borrow replicas.
     growth: (usize, MonotonicTime),
 }
 
 impl FanOut {
-    pub(crate) fn new(core_count: usize) -> Self {
+    pub(crate) fn new(environment: &Environment) -> Self {
         Self {
-            permits: Semaphore::new(MAX_CALLS_PER_CORE * core_count),
+            permits: PriorityGate::new(environment, MAX_CALLS_PER_CORE * environment.get_core_count()),
             state: Mutex::default(),
             shard_kinds: Mutex::default(),
         }
     }
 
     /// Waits for room for `shard_count` calls, for at most `max_timeout`. Returns `None` after a timeout during which
-    /// no search was answered.
+    /// no search was answered. `is_congested` says that searches wait for this node's cores, and not only for bytes.
     pub(crate) async fn admit_search(
         &self,
         environment: &Environment,
+        (priority, is_congested): (SearchPriority, bool),
         shard_count: usize,
         max_timeout: Duration,
-    ) -> Result<Option<SemaphorePermit<'_>>> {
-        let is_overloaded =
-            environment.get_monotonic_time() - self.state.lock().refusal_time < OVERLOAD_PERIOD;
-        let timeout = if is_overloaded { OVERLOADED_QUEUE_TIMEOUT } else { QUEUE_TIMEOUT }.min(max_timeout);
-        let permit = self
-            .permits
-            .acquire_many(self.count_permits(shard_count.min(MAX_CALLS_PER_CORE / MIN_SEARCHES_PER_CORE)));
-        if let Some(permit) = environment.run_with_timeout(timeout, permit).await {
-            return Ok(permit.ok());
+    ) -> Result<Option<GatePermit<'_>>> {
+        let measure_answer_gap = || environment.get_monotonic_time() - self.state.lock().answer_time;
+        let create_error = || {
+            format_error!(
+                Overloaded,
+                "the searchers of the index's {shard_count} shards had no room for the search"
+            )
+        };
+        let (answer_gap, timeout) = (measure_answer_gap(), QUEUE_TIMEOUT.min(max_timeout));
+        if answer_gap > QUEUE_TIMEOUT {
+            self.permits.end_overload();
         }
-        let (now, mut state) = (environment.get_monotonic_time(), self.state.lock());
-        let max_answer_gap = if is_overloaded { QUEUE_TIMEOUT } else { timeout };
-        if now - state.answer_time > max_answer_gap {
-            return Ok(None);
+        let count = self.count_permits(shard_count.min(MAX_CALLS_PER_CORE / MIN_SEARCHES_PER_CORE));
+        let is_busy = is_congested && answer_gap < MAX_ANSWER_GAP;
+        let permit =
+            self.permits.enqueue_search(priority, count as usize, is_busy).ok_or_else(create_error)?;
+        let permit = environment.run_with_timeout(timeout, permit.wait_for_grant()).await;
+        if permit.is_some() || measure_answer_gap() > timeout {
+            return Ok(permit);
         }
         // A short timeout of one search says nothing about the load.
         if timeout < max_timeout {
-            state.refusal_time = now;
+            self.permits.start_overload();
         }
-        Err(format_error!(
-            Overloaded,
-            "the searchers of the index's {shard_count} shards had no room for the search within {timeout:?}"
-        ))
+        Err(create_error())
     }
 
     pub(crate) fn record_answer(&self, now: MonotonicTime) {
@@ -136,36 +137,39 @@ impl FanOut {
 #[cfg(test)]
 mod tests {
     use dunlin_core::ErrorKind;
+    use futures::FutureExt;
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn refuses_waiting_searches_only_while_others_are_answered() {
-        let (environment, fan_out) = (&Environment::create_seeded(0), FanOut::new(1));
-        let admit_search = || fan_out.admit_search(environment, 32, Duration::MAX);
-        let mut permits = futures::future::try_join_all((0..4).map(|_| admit_search())).await.unwrap();
-        assert!(permits.iter().all(Option::is_some) && admit_search().await.unwrap().is_none());
+        let environment = &Environment::create_seeded(0);
+        let (fan_out, class) = (FanOut::new(environment), (SearchPriority::default(), true));
+        let admit_search = |max_timeout| fan_out.admit_search(environment, class, 32, max_timeout);
+        let searches = (0..4).map(|_| admit_search(Duration::MAX));
+        let mut permits = futures::future::try_join_all(searches).await.unwrap();
+        assert!(permits.iter().all(Option::is_some) && admit_search(Duration::MAX).await.unwrap().is_none());
         let short_timeout = Duration::from_millis(10);
-        for (max_timeout, expected_timeout) in [
-            (short_timeout, short_timeout),
-            (Duration::MAX, QUEUE_TIMEOUT),
-            (Duration::MAX, OVERLOADED_QUEUE_TIMEOUT),
-        ] {
+        for (max_timeout, expected_timeout) in
+            [(short_timeout, short_timeout), (Duration::MAX, QUEUE_TIMEOUT)]
+        {
             let start_time = environment.get_monotonic_time();
             fan_out.record_answer(start_time + expected_timeout / 2);
-            assert_eq!(
-                fan_out.admit_search(environment, 32, max_timeout).await.unwrap_err().kind,
-                ErrorKind::Overloaded
-            );
+            assert_eq!(admit_search(max_timeout).await.err().unwrap().kind, ErrorKind::Overloaded);
             assert_eq!(environment.get_monotonic_time() - start_time, expected_timeout);
         }
+        // After that timeout, only two searches wait.
+        let mut searches = [(); 3].map(|()| Box::pin(admit_search(Duration::MAX)));
+        let refusals = searches.each_mut().map(|search| search.now_or_never().map(|result| result.is_err()));
+        assert_eq!(refusals, [None, None, Some(true)]);
+        drop(searches);
         permits.pop();
-        assert!(admit_search().await.unwrap().is_some());
+        assert!(admit_search(Duration::MAX).await.unwrap().is_some());
     }
 
-    #[test]
-    fn refusals_by_replicas_lower_the_bound_until_answers_restore_it() {
-        let fan_out = FanOut::new(1);
+    #[tokio::test]
+    async fn refusals_by_replicas_lower_the_bound_until_answers_restore_it() {
+        let fan_out = FanOut::new(&Environment::create_seeded(0));
         (0..100).for_each(|_| fan_out.record_replica_refusal(8));
         assert_eq!(fan_out.count_permits(8), MAX_CALLS_PER_CORE as u32);
         (0..300).for_each(|_| fan_out.record_answer(MonotonicTime::default()));

@@ -46,6 +46,7 @@ mod placement;
 mod point_in_time;
 mod point_in_time_copies;
 mod prefetch;
+mod priorities;
 mod read_path;
 mod reading;
 mod replicas;

@@ -10,7 +10,7 @@ use dunlin_core::{
 };
 use dunlin_protocol::{IndexMetadata, SegmentEntry, ViewRequirement, declare_rpc};
 use dunlin_query::{PartialResult, Query, SearchRequest};
-use dunlin_scheduler::SearchClass;
+use dunlin_scheduler::{SearchClass, SearchPriority};
 use dunlin_schema::{FieldKinds, FirstValues};
 use dunlin_views::Resolved;
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,8 @@ pub(crate) struct RootRequest {
     pub options: SearchOptions,
     /// The unit whose segments the receiver searches itself. `None` for a point in time.
     pub unit: Option<UnitKey>,
+    /// The search has been sent to a root before, so this request adds nothing to the offered load.
+    pub is_repeated_attempt: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,6 +74,7 @@ pub(crate) struct RequestHeader {
     /// See `Ticket::search_id`.
     pub search_id: u64,
     pub class: SearchClass,
+    pub priority: SearchPriority,
     /// Until the search's deadline, when the request was created.
     pub remaining_time: Duration,
     pub max_source_bytes: Option<usize>,

@@ -22,6 +22,7 @@ use crate::load_meter::LoadMeter;
 use crate::metrics::SearchMetrics;
 use crate::peers::{AttemptError, Peers, Reply};
 use crate::pinned::{EndCause, PointsInTime};
+use crate::priorities::SearchCosts;
 use crate::reading::SegmentReads;
 use crate::running::SearchTasks;
 
@@ -59,6 +60,7 @@ pub(crate) struct SearcherNode {
     pub filter_builds: Arc<Semaphore>,
     pub directories: DirectoryLists,
     pub load_meter: LoadMeter,
+    pub search_costs: SearchCosts,
     pub demands: SegmentDemands,
     pub points_in_time: PointsInTime,
     /// Changes only under the lock of `points_in_time`.

@@ -167,7 +167,7 @@ impl SearcherNode {
             is_request_scoped,
         } = request;
         let (number, keep_alive) = (*number, *keep_alive);
-        let _ticket = self.scheduler.admit_search(number)?;
+        let _ticket = self.scheduler.admit_search(number, dunlin_scheduler::SearchPriority::FirstHits)?;
         let mut pinned = PinnedSnapshot {
             indexes: indexes.clone(),
             snapshot: Default::default(),

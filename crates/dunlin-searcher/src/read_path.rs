@@ -92,6 +92,7 @@ impl SearcherNode {
             tenant: ticket.get_tenant(),
             search_id: ticket.search_id,
             class: ticket.get_class(),
+            priority: ticket.priority,
             remaining_time: deadline - self.environment.get_monotonic_time(),
             max_source_bytes: ticket.limits.max_source_bytes,
             failed_prefixes: ticket.get_failed_prefixes(),
@@ -99,7 +100,7 @@ impl SearcherNode {
     }
 
     pub(crate) fn admit_from_header(&self, header: &RequestHeader) -> Result<Ticket> {
-        let ticket = self.scheduler.admit_leaf_request(header.tenant)?;
+        let ticket = self.scheduler.admit_leaf_request(header.tenant, header.priority)?;
         ticket.set_class(header.class);
         Ok(ticket
             .with_search_id(header.search_id)

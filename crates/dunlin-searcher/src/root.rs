@@ -200,6 +200,7 @@ impl RootSearch<'_> {
         if let Some(fan_out) = &fan_out {
             let admission = fan_out.admit_search(
                 environment,
+                (self.ticket.priority, self.node.scheduler.is_congested()),
                 self.indexes[0].shards.len(),
                 (self.deadline - start_time) / 2,
             );

@@ -20,7 +20,7 @@ pub(crate) fn compute_routing_key(indexes: &[Arc<IndexMetadata>]) -> u64 {
     indexes.iter().fold(0, |key, index| key.wrapping_add(hash_index(index.uuid)))
 }
 
-fn hash_message(message: &impl Serialize) -> u64 {
+pub(crate) fn hash_message(message: &impl Serialize) -> u64 {
     xxh3_64(&encode_message(message).unwrap_or_default())
 }
 

@@ -23,6 +23,7 @@ use crate::metrics::SearchMetrics;
 use crate::node::SearcherNode;
 use crate::peers::{Peers, PingRequest, Reply};
 use crate::pinned::PointsInTime;
+use crate::priorities::SearchCosts;
 use crate::reading::SegmentReads;
 use crate::replicas::LocalReplicas;
 use crate::running::SearchTasks;
@@ -169,7 +170,6 @@ fn upgrade_node(node: &Weak<SearcherNode>) -> Result<Arc<SearcherNode>> {
 /// Reports the load, expires points in time and drops replaced segments.
 async fn run_periodic_work(node: Arc<SearcherNode>) {
     let mut previous = SearcherStatus::default();
-    let mut answered_total = 0;
     let mut offered_total = 0;
     loop {
         node.environment.sleep(REPORT_INTERVAL).await;
@@ -192,13 +192,9 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
         let refused_count = status.refused_count - previous.refused_count;
         let offered_count = node.metrics.arrivals.get() - offered_total;
         offered_total += offered_count;
-        let answered_count = node.metrics.answered_searches.get() - answered_total;
-        answered_total += answered_count;
         node.peers.membership.report_load(LoadReport {
-            unanswered_fraction: offered_count.saturating_sub(answered_count) as f32
-                / offered_count.max(1) as f32,
             queue_pressure: status.queue_delay.div_duration_f32(TOLERABLE_QUEUE_DELAY),
-            refused_fraction: refused_count as f32 / offered_count.max(1) as f32,
+            refused_fraction: refused_count as f32 / offered_count.max(refused_count).max(1) as f32,
             ..LoadReport::default()
         });
         node.metrics.admitted.set(status.admitted_count as i64);
@@ -260,6 +256,7 @@ impl Searcher {
             fan_outs: create_cache(1 << 20, |_| 128),
             filter_builds: Arc::new(tokio::sync::Semaphore::new(1)),
             load_meter: LoadMeter::default(),
+            search_costs: SearchCosts::default(),
             demands: Default::default(),
             points_in_time: PointsInTime::default(),
             ended_points_in_time: create_cache(1 << 20, |_| 0),

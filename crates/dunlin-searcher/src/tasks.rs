@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use dunlin_cluster::Role;
 use dunlin_core::{Error, ErrorKind, NodeId, Result, format_error, hash_tenant};
-use dunlin_protocol::declare_rpc;
+use dunlin_protocol::{IndexMetadata, declare_rpc};
+use dunlin_query::SearchRequest;
 use dunlin_views::Resolved;
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, BoxFuture, join_all};
@@ -18,7 +19,8 @@ use crate::messages::{RootRequest, RootResponse, RootTarget};
 use crate::node::SearcherNode;
 use crate::peers::Peers;
 use crate::peers::Reply;
-use crate::routing::{compute_routing_key, compute_search_id};
+use crate::priorities::SearchEstimate;
+use crate::routing::{compute_routing_key, compute_search_id, compute_time_range};
 use crate::running::SearchTask;
 use crate::units::compute_shard_unit;
 
@@ -128,11 +130,14 @@ impl SearcherNode {
         let tenant = options.tenant.as_deref().map_or_else(|| compute_routing_key(&indexes), hash_tenant);
         let search_id =
             compute_search_id(&indexes, &call.request, options, self.environment.get_monotonic_time());
+        let estimate = self.estimate_search(&indexes, &call.request);
+        let demand = &self.peers.membership.get_demand_meters().searches;
+        demand.record_offer(if call.is_repeated_attempt { 0.0 } else { estimate.cost_seconds });
         let (abort_handle, abort_registration) = AbortHandle::new_pair();
         let task = &Arc::new(SearchTask {
             ticket: self
                 .scheduler
-                .admit_search(tenant)?
+                .admit_search(tenant, estimate.priority)?
                 .with_search_id(search_id)
                 .with_timeout(options.timeout)
                 .with_source_limit(options.max_source_bytes)
@@ -186,7 +191,23 @@ impl SearcherNode {
             Err(_) if options.timeout.is_some_and(|timeout| age >= timeout) => "timed_out",
             Err(_) => "failed",
         };
+        if registration.outcome == "completed" {
+            self.search_costs.record_answer(
+                estimate,
+                task.ticket.get_total_cpu_time(),
+                task.ticket.arrival_time,
+            );
+        }
+        if !matches!(&result, Err(error) if error.kind.is_transient()) {
+            demand.record_completion(estimate.cost_seconds);
+        }
         result
+    }
+
+    fn estimate_search(&self, indexes: &[Arc<IndexMetadata>], request: &SearchRequest) -> SearchEstimate {
+        let start_time = compute_time_range(request, &indexes[..indexes.len().min(1)], &[]).start;
+        let range_age = self.environment.get_wall_time().saturating_sub(start_time);
+        self.search_costs.estimate_search(indexes, request, range_age, self.environment.get_monotonic_time())
     }
 
     pub(crate) fn serve_tasks_request(&self, request: &TasksRequest) -> Vec<TaskDescription> {

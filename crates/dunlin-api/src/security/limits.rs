@@ -87,6 +87,10 @@ pub(super) struct KeyUsage {
 struct RateLimiter<const BURST_MILLISECONDS: u64 = 2_000>(Mutex<Option<Instant>>);
 
 impl<const BURST_MILLISECONDS: u64> RateLimiter<BURST_MILLISECONDS> {
+    fn is_exceeded(&self, now: Instant) -> bool {
+        self.0.lock().is_some_and(|paid_time| paid_time > now + Duration::from_millis(BURST_MILLISECONDS))
+    }
+
     /// Returns the delay after which the work may start, or `None`, charging nothing, if that is over `max_delay`.
     /// The cost is charged afterward, so work above the burst size is admitted too.
     fn reserve(&self, cost: u64, rate: u64, max_delay: Duration, now: Instant) -> Option<Duration> {
@@ -163,6 +167,11 @@ impl Principal {
                 "API key [{name}] exceeds {rate} bytes per second of large request bodies"
             )),
         }
+    }
+
+    /// Whether its writes are being delayed or refused by its own limit.
+    pub fn is_write_rate_exceeded(&self) -> bool {
+        self.usage.write_bytes.is_exceeded(Instant::now())
     }
 
     pub fn get_refusal_pacer(&self) -> &RefusalPacer {

@@ -28,7 +28,7 @@ const UNBUDGETED_BYTES: usize = 32 << 10;
 const BUDGET_TIMEOUT: Duration = Duration::from_secs(1);
 /// Estimate the length of a body that is compressed or chunked, until it has been read.
 const EXPECTED_COMPRESSION_RATIO: usize = 8;
-const EXPECTED_CHUNKED_BYTES: usize = 256 << 10;
+pub(super) const EXPECTED_CHUNKED_BYTES: usize = 256 << 10;
 /// A body has this long, plus the time that its bytes so far would take at the minimum rate.
 const INITIAL_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_SECOND: usize = 64 << 10;

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use dunlin_core::limits::MAX_QUERY_BODY_BYTES;
+use dunlin_core::limits::{MAX_BODY_BYTES, MAX_QUERY_BODY_BYTES};
 use dunlin_core::{Error, ErrorKind, Result, format_error};
 use dunlin_dsl::json::trim_body;
 use dunlin_dsl::{find_parameter, read_flag};
@@ -13,6 +13,7 @@ use http::request::Parts;
 use http::{Method, StatusCode};
 use hyper::body::{Body, Incoming};
 
+use super::body::EXPECTED_CHUNKED_BYTES;
 use super::compression::{ContentEncoding, MIN_COMPRESSED_BYTES};
 use super::discard::discard_short_body;
 use super::filter_path::PathFilter;
@@ -162,6 +163,21 @@ impl Api {
             access => access.get_max_body_bytes(),
         };
         let announced_length = incoming.size_hint().lower();
+        // More indexers would not lift a key's own limit.
+        let is_metered = max_body_bytes == MAX_BODY_BYTES && !principal.is_write_rate_exceeded();
+        let offered_bytes =
+            incoming.size_hint().exact().unwrap_or(EXPECTED_CHUNKED_BYTES as u64).min(max_body_bytes as u64);
+        let (demand, offered_bytes) = (
+            &self.membership.get_demand_meters().writes,
+            if is_metered { offered_bytes as f32 } else { 0.0 },
+        );
+        demand.record_offer(offered_bytes);
+        let record_outcome = |error: Option<&Error>| {
+            if error.is_none_or(|error| !error.kind.is_transient() || error.kind == ErrorKind::QuotaExceeded)
+            {
+                demand.record_completion(offered_bytes);
+            }
+        };
         let delay_refusal = async |error: &Error| {
             if principal.key_id.is_some() {
                 let end_time = start_time + compute_refusal_delay(error, announced_length);
@@ -190,6 +206,7 @@ impl Api {
         let body = match read_body.await {
             Ok(body) => body,
             Err(error) => {
+                record_outcome(Some(&error));
                 Box::pin(delay_refusal(&error)).await;
                 let is_unexpected = !endpoint.takes_body && error.kind == ErrorKind::BodyTooLarge;
                 return Err(if is_unexpected { create_body_error() } else { error });
@@ -218,6 +235,7 @@ impl Api {
             start_time,
         };
         let result = run_handler(endpoint.handler, &request).await;
+        record_outcome(result.as_ref().err());
         // A read may have waited, and seen later writes. A change that was applied must report that.
         let result = match result {
             Ok(reply) if !request.is_change() && !reply.is_part => {

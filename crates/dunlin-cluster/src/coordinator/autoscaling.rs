@@ -18,8 +18,10 @@ const SCALE_OUT_UTILIZATION: f32 = 0.7;
 const SCALE_IN_UTILIZATION: f32 = 0.45;
 /// The mean fraction of refused requests above which the tier is saturated.
 const SATURATED_REFUSED_FRACTION: f32 = 0.01;
-/// A saturated tier hides its demand, so it is grown by a factor in this range.
-const SATURATED_GROWTH: (f32, f32) = (2.0, 8.0);
+/// Above this, a tier is saturated even if its queues are in sockets and in its clients.
+const SATURATED_UTILIZATION: f32 = 0.85;
+/// A saturated tier is grown by a factor in this range, since clients that wait for answers hide part of their demand.
+const SATURATED_GROWTH: (f32, f32) = (1.25, 8.0);
 /// One node can then fail without an outage.
 const MIN_NODE_COUNT: u32 = 2;
 /// Growth needs this many consecutive samples, so that one spike starts no nodes.
@@ -33,7 +35,6 @@ pub(super) struct NodeSample {
     pub cpu_utilization: f32,
     pub queue_pressure: f32,
     pub refused_fraction: f32,
-    pub unanswered_fraction: f32,
 }
 
 pub(super) struct TierScaler {
@@ -80,14 +81,20 @@ impl TierScaler {
         }
     }
 
-    pub fn add_sample(&mut self, nodes: impl Iterator<Item = NodeSample>, now: MonotonicTime) {
+    /// `demand_ratio` is the work that was lately offered to the tier, over the work that it completed.
+    pub fn add_sample(
+        &mut self,
+        nodes: impl Iterator<Item = NodeSample>,
+        demand_ratio: f32,
+        now: MonotonicTime,
+    ) {
         let nodes: Vec<_> = nodes.collect();
         let current_count = nodes.iter().filter(|node| node.status != MemberStatus::Draining).count() as u32;
         self.sample_count += 1;
         let is_adopting = self.sample_count <= ADOPTION_SAMPLE_COUNT;
         let base_count =
             if is_adopting { current_count } else { current_count.min(self.scaling.desired_count) };
-        let (count, cpu_utilization, reason) = recommend_count(&nodes, base_count);
+        let (count, cpu_utilization, reason) = recommend_count(&nodes, demand_ratio, base_count);
         if self.recent_counts.len() == CONFIRMATION_SAMPLE_COUNT {
             self.recent_counts.pop_front();
         }
@@ -115,7 +122,7 @@ impl TierScaler {
 
 /// Returns the count that this sample calls for, the mean CPU utilization and the reason. `base_count` is the
 /// current count without the nodes that the signal did not ask for.
-fn recommend_count(nodes: &[NodeSample], base_count: u32) -> (u32, f32, String) {
+fn recommend_count(nodes: &[NodeSample], demand_ratio: f32, base_count: u32) -> (u32, f32, String) {
     let ready_count = nodes.iter().filter(|node| node.status == MemberStatus::Ready).count().max(1) as f32;
     // The load of draining nodes counts, since the ready ones will inherit it.
     let compute_mean = |get_value: fn(&NodeSample) -> f32| {
@@ -133,17 +140,18 @@ fn recommend_count(nodes: &[NodeSample], base_count: u32) -> (u32, f32, String) 
         100.0 * utilization,
         100.0 * TARGET_UTILIZATION
     );
-    let is_saturated = queue_pressure >= 1.0 || refused_fraction > SATURATED_REFUSED_FRACTION;
+    let is_saturated = queue_pressure >= 1.0
+        || refused_fraction > SATURATED_REFUSED_FRACTION
+        || utilization > SATURATED_UTILIZATION;
     // Queues on idle nodes are waiting for the store or for one hot shard, which more nodes would not help.
     let (count, reason) = if is_saturated && utilization >= SCALE_IN_UTILIZATION {
-        let unanswered_fraction = compute_mean(|node| node.unanswered_fraction).max(refused_fraction);
-        let growth = utilization / TARGET_UTILIZATION / (1.0 - unanswered_fraction).max(0.01);
+        let growth = utilization.max(TARGET_UTILIZATION) / TARGET_UTILIZATION * demand_ratio;
         let count = (ready_count * growth.clamp(SATURATED_GROWTH.0, SATURATED_GROWTH.1)).ceil() as u32;
-        let unanswered_percent = 100.0 * unanswered_fraction;
+        let unanswered_percent = 100.0 * (1.0 - 1.0 / demand_ratio);
         (
             count,
             format!(
-                "{cpu_reason}; queues are at {queue_pressure:.1} times their limit and {unanswered_percent:.0}% of requests are refused or unanswered"
+                "{cpu_reason}; queues are at {queue_pressure:.1} times their limit and {unanswered_percent:.0}% of the offered work is refused or unanswered"
             ),
         )
     } else if utilization > SCALE_OUT_UTILIZATION {
@@ -180,12 +188,15 @@ mod tests {
                 status: MemberStatus::Ready,
                 cpu_utilization,
                 queue_pressure: 0.0,
-                unanswered_fraction: 0.0,
                 refused_fraction,
             };
             for _ in 0..sample_count {
                 self.1 = self.1 + Duration::from_secs(1);
-                self.0.add_sample(std::iter::repeat_n(node, node_count), self.1);
+                self.0.add_sample(
+                    std::iter::repeat_n(node, node_count),
+                    1.0 / (1.0 - refused_fraction),
+                    self.1,
+                );
             }
             self.0.get_scaling().desired_count
         }
@@ -210,9 +221,8 @@ mod tests {
             cpu_utilization: 1.0,
             queue_pressure: 20.0,
             refused_fraction: 0.0,
-            unanswered_fraction: 1.0 - 1.0 / 4.5,
         };
-        (0..3).for_each(|_| scaler.add_sample(std::iter::repeat_n(node, 200), now));
+        (0..3).for_each(|_| scaler.add_sample(std::iter::repeat_n(node, 200), 4.5, now));
         assert!(scaler.get_scaling().desired_count.abs_diff(1_500) <= 1, "{:?}", scaler.get_scaling());
     }
 

@@ -12,7 +12,15 @@ fn create_scheduler(config: SchedulerConfig) -> Arc<Scheduler> {
 
 /// Uses `slice_count` slices of 1 ms and returns the time from admission to the end.
 async fn run_search(scheduler: &Arc<Scheduler>, tenant: u64, slice_count: u32) -> Result<Duration> {
-    let ticket = scheduler.admit_search(tenant)?;
+    run_prioritized_search(scheduler, (tenant, SearchPriority::default()), slice_count).await
+}
+
+async fn run_prioritized_search(
+    scheduler: &Arc<Scheduler>,
+    (tenant, priority): (u64, SearchPriority),
+    slice_count: u32,
+) -> Result<Duration> {
+    let ticket = scheduler.admit_search(tenant, priority)?;
     ticket.admit_work(MILLISECOND * slice_count)?;
     let mut slot = InlineSlot::new(&ticket);
     for _ in 0..slice_count {
@@ -27,7 +35,7 @@ async fn run_search(scheduler: &Arc<Scheduler>, tenant: u64, slice_count: u32) -
 /// A scan of 20 segments, whose estimate is far too low. Returns `None` if its client times out after 10 s.
 async fn run_scan(scheduler: &Arc<Scheduler>, tenant: u64, cost_seconds: u32) -> Option<Result<()>> {
     let scan = async {
-        let ticket = scheduler.admit_search(tenant)?;
+        let ticket = scheduler.admit_search(tenant, SearchPriority::default())?;
         ticket.admit_work(MILLISECOND * 40)?;
         for _ in 0..20 {
             let _slot = ticket.acquire_slot(Lane::Pool).await;
@@ -137,7 +145,7 @@ async fn burst_of_one_second_is_admitted_whole_and_refuses_no_other_tenant() {
 async fn searches_that_wait_for_bytes_refuse_no_other() {
     let scheduler = &create_scheduler(SchedulerConfig::default());
     let run_cold_search = async || {
-        let ticket = scheduler.admit_search(1)?;
+        let ticket = scheduler.admit_search(1, SearchPriority::default())?;
         ticket.admit_work(MILLISECOND * 50)?;
         ticket.measure_phase(Phase::Load, scheduler.environment.sleep(Duration::from_secs(4))).await;
         Result::<()>::Ok(())
@@ -150,15 +158,16 @@ async fn searches_that_wait_for_bytes_refuse_no_other() {
 async fn one_tenant_cannot_take_every_admission() {
     let scheduler =
         create_scheduler(SchedulerConfig { max_admitted_searches: 16, ..SchedulerConfig::default() });
-    let tickets: Vec<_> = (0..16).filter_map(|_| scheduler.admit_search(1).ok()).collect();
+    let tickets: Vec<_> =
+        (0..16).filter_map(|_| scheduler.admit_search(1, SearchPriority::default()).ok()).collect();
     assert_eq!(tickets.len(), 8);
-    assert!(scheduler.admit_search(2).is_ok());
+    assert!(scheduler.admit_search(2, SearchPriority::default()).is_ok());
 }
 
 #[tokio::test(start_paused = true)]
 async fn cancelled_waiters_release_their_slot() {
     let scheduler = create_scheduler(SchedulerConfig::default());
-    let tickets = [1, 2, 3].map(|tenant| scheduler.admit_search(tenant).unwrap());
+    let tickets = [1, 2, 3].map(|tenant| scheduler.admit_search(tenant, SearchPriority::default()).unwrap());
     let slot = tickets[0].acquire_slot(Lane::Inline).await;
     let mut granted = Box::pin(tickets[1].acquire_slot(Lane::Inline));
     let mut queued = Box::pin(tickets[2].acquire_slot(Lane::Inline));
@@ -181,7 +190,8 @@ async fn cancelled_waiters_release_their_slot() {
 #[tokio::test(start_paused = true)]
 async fn slow_runtime_does_not_limit_searches_to_one_per_pass() {
     let scheduler = create_scheduler(SchedulerConfig::default());
-    let tickets: Vec<_> = (0..500).map(|_| scheduler.admit_search(1).unwrap()).collect();
+    let tickets: Vec<_> =
+        (0..500).map(|_| scheduler.admit_search(1, SearchPriority::default()).unwrap()).collect();
     let mut searches: Vec<_> =
         tickets.iter().map(|ticket| Box::pin(ticket.acquire_slot(Lane::Inline))).collect();
     let mut pass_count = 0;
@@ -208,7 +218,8 @@ async fn slow_runtime_does_not_limit_searches_to_one_per_pass() {
 async fn lasting_slow_runtime_bounds_the_searches_in_progress() {
     for (pass_time, expected_count) in [(MILLISECOND, 100), (MILLISECOND * 20, STANDING_COUNT_PER_CORE / 2)] {
         let scheduler = create_scheduler(SchedulerConfig::default());
-        let (environment, ticket) = (&scheduler.environment, scheduler.admit_search(2).unwrap());
+        let (environment, ticket) =
+            (&scheduler.environment, scheduler.admit_search(2, SearchPriority::default()).unwrap());
         let end_time = environment.get_monotonic_time() + STANDING_QUEUE_PERIOD * 2;
         while environment.get_monotonic_time() < end_time {
             let mut acquisition = Box::pin(ticket.acquire_slot(Lane::Inline));
@@ -219,7 +230,8 @@ async fn lasting_slow_runtime_bounds_the_searches_in_progress() {
                 environment.sleep(MILLISECOND).await;
             }
         }
-        let tickets: Vec<_> = (0..100).filter_map(|_| scheduler.admit_search(1).ok()).collect();
+        let tickets: Vec<_> =
+            (0..100).filter_map(|_| scheduler.admit_search(1, SearchPriority::default()).ok()).collect();
         assert_eq!(tickets.len(), expected_count);
     }
 }
@@ -229,7 +241,7 @@ async fn standing_limit_lasts_through_an_overload_and_spares_a_small_tenant() {
     let scheduler = &create_scheduler(SchedulerConfig::default());
     // A search of one slice learns its size only when it has a slot, so it is never counted as work in progress.
     let run_unsized_search = async |tenant| {
-        let ticket = scheduler.admit_search(tenant)?;
+        let ticket = scheduler.admit_search(tenant, SearchPriority::default())?;
         let _slot = ticket.acquire_slot(Lane::Inline).await;
         scheduler.environment.sleep(MILLISECOND).await;
         Result::<_>::Ok(scheduler.environment.get_monotonic_time() - ticket.arrival_time)
@@ -253,7 +265,7 @@ async fn standing_limit_lasts_through_an_overload_and_spares_a_small_tenant() {
 async fn pool_job_does_not_wait_for_a_long_job_of_another_tenant() {
     let scheduler = &create_scheduler(SchedulerConfig::default());
     let run_job = async |tenant, duration| {
-        let ticket = scheduler.admit_search(tenant).unwrap();
+        let ticket = scheduler.admit_search(tenant, SearchPriority::default()).unwrap();
         let _slot = ticket.acquire_slot(Lane::Pool).await;
         scheduler.environment.sleep(duration).await;
         ticket.get_phase_time(Phase::Queue).as_millis()
@@ -261,4 +273,67 @@ async fn pool_job_does_not_wait_for_a_long_job_of_another_tenant() {
     let jobs = [(1, 1_000), (1, 1_000), (2, 10), (3, 10)]
         .map(|(tenant, count)| run_job(tenant, MILLISECOND * count));
     assert_eq!(join_all(jobs).await, [0, 1_000, 20, 30]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sudden_overload_refuses_costly_repeats_and_spares_first_searches() {
+    use SearchPriority::*;
+    for slice_count in [2, 8, 40] {
+        let scheduler = &create_scheduler(SchedulerConfig::default());
+        // For 20 s, with this percentage of the capacity.
+        let offer_load = |priority, slice_count: u32, percent: u32| {
+            let interval = MILLISECOND * slice_count * 100 / percent;
+            let search = move |number| {
+                run_later(
+                    scheduler,
+                    interval * number,
+                    run_prioritized_search(scheduler, (1, priority), slice_count),
+                )
+            };
+            join_all((0..20_000 * percent / 100 / slice_count).map(search))
+        };
+        let (hits, aggregations, alerts, panels) = futures::join!(
+            offer_load(FirstHits, slice_count, 45),
+            offer_load(FirstAggregation, slice_count, 15),
+            offer_load(CheapRepeat, 1, 5),
+            offer_load(CostlyRepeat, slice_count, 135),
+        );
+        for results in [&hits, &aggregations, &alerts] {
+            assert_eq!(results.iter().find(|result| result.is_err()), None, "{slice_count}");
+        }
+        let max_duration = hits[hits.len() / 4..].iter().flatten().max().unwrap();
+        assert!(*max_duration < Duration::from_secs(1), "{slice_count}: {max_duration:?}");
+        let served_percent = panels.iter().flatten().count() * 135 / panels.len();
+        assert!((30..50).contains(&served_percent), "{slice_count}: {served_percent}%");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_of_first_searches_starves_no_repeat() {
+    let scheduler = &create_scheduler(SchedulerConfig::default());
+    let offer_load = |priority, interval: Duration, count| {
+        join_all((0..count).map(move |number| {
+            run_later(scheduler, interval * number, run_prioritized_search(scheduler, (1, priority), 3))
+        }))
+    };
+    let (hits, panels) = futures::join!(
+        offer_load(SearchPriority::FirstHits, MILLISECOND, 20_000),
+        offer_load(SearchPriority::CostlyRepeat, MILLISECOND * 100, 200)
+    );
+    assert!(hits[10_000..].iter().flatten().max() < Some(&Duration::from_secs(1)));
+    for period in panels.chunks(40).skip(2) {
+        assert!(period.iter().flatten().count() >= period.len() / 2, "{period:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_that_shrinks_is_no_overload() {
+    let scheduler = &create_scheduler(SchedulerConfig::default());
+    // As after a failover: 800 ms of work at once, beside 75% of the capacity.
+    let backlog =
+        join_all((0..400).map(|_| run_later(scheduler, MILLISECOND * 500, run_search(scheduler, 1, 2))));
+    let searches =
+        (0..2_500).map(|number| run_later(scheduler, MILLISECOND * 4 * number, run_search(scheduler, 1, 3)));
+    let (backlog, searches) = futures::join!(backlog, join_all(searches));
+    assert!(backlog.iter().chain(&searches).all(Result::is_ok));
 }

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use dunlin_core::{HashMap, MonotonicTime, Result, format_error};
 
+use crate::{ByPriority, SearchPriority};
+
 pub(super) const MIN_LONG_COST: Duration = Duration::from_millis(10);
 /// Long searches are expected to wait, so their limit is this many times that of short ones.
 const LONG_LIMIT_FACTOR: u32 = 3;
@@ -20,10 +22,11 @@ const LASTING_OVERLOAD_DIVISOR: u32 = 8;
 /// Beyond this many, the classes without a search in progress are forgotten.
 const MAX_CLASS_COUNT: usize = 32_768;
 
-/// Searches of one tenant whose estimated costs are within a factor of 2.
+/// Searches of one tenant and priority whose estimated costs are within a factor of 2.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct WorkClass {
     pub tenant: u64,
+    pub priority: SearchPriority,
     pub estimate_magnitude: u32,
     pub is_leaf: bool,
 }
@@ -37,7 +40,7 @@ struct ClassState {
 #[derive(Default)]
 struct Account {
     total_work: Duration,
-    work_by_tenant: HashMap<u64, Duration>,
+    work_by_tenant: HashMap<u64, ByPriority<Duration>>,
     /// When `total_work` passed the limit, unless it has since been below half of it without a recent refusal.
     overflow_time: Option<MonotonicTime>,
     refusal_time: MonotonicTime,
@@ -63,10 +66,11 @@ impl WorkInProgress {
     }
 
     /// Tenants share the cores equally, so a tenant's work takes as many times as long as there are tenants. The new search's
-    /// `cost` counts half. Refusing a leaf wastes the other parts of its search, so leaves get twice the limit.
+    /// `cost` counts half. Refusing a leaf wastes the other parts of its search, so leaves get twice the limit. Less
+    /// urgent work does not count, and a priority without work in progress is not refused for more urgent work.
     pub fn check_capacity(
         &mut self,
-        tenant: u64,
+        (tenant, priority): (u64, SearchPriority),
         cost: Duration,
         is_leaf: bool,
         now: MonotonicTime,
@@ -79,10 +83,13 @@ impl WorkInProgress {
             return Ok(());
         };
         if !is_long && !is_leaf && *refusal_time - overflow_time > LASTING_OVERLOAD_DURATION {
-            limit /= LASTING_OVERLOAD_DIVISOR;
+            limit = limit * priority.get_limit_factor() as u32 / LASTING_OVERLOAD_DIVISOR;
         }
-        let tenant_work = work_by_tenant.get(&tenant).copied().unwrap_or_default();
-        let tenant_count = work_by_tenant.len() as u32 + u32::from(tenant_work.is_zero());
+        let work = work_by_tenant.get(&tenant);
+        let tenant_count = work_by_tenant.len() as u32 + u32::from(work.is_none());
+        let tenant_work = work
+            .filter(|work| !work[priority].is_zero())
+            .map_or(Duration::ZERO, |work| work.sum_through(priority));
         if *total_work < limit || (tenant_work + cost / 2) * tenant_count <= limit {
             return Ok(());
         }
@@ -108,7 +115,7 @@ impl WorkInProgress {
         // An estimate knows nothing of cached results, so only a measurement makes a class costly.
         let cost = self.classes.get(&class).map_or(estimate.min(MIN_LONG_COST), |state| state.cost);
         if cost >= min_refused_cost {
-            self.check_capacity(class.tenant, cost, class.is_leaf, now)?;
+            self.check_capacity((class.tenant, class.priority), cost, class.is_leaf, now)?;
         }
         if self.classes.len() > MAX_CLASS_COUNT {
             self.classes.retain(|_, state| state.search_count > 0);
@@ -149,9 +156,9 @@ impl WorkInProgress {
                 continue;
             }
             account.total_work = account.total_work - old_work + new_work;
-            let tenant_work =
-                account.work_by_tenant.remove(&class.tenant).unwrap_or_default() - old_work + new_work;
-            if !tenant_work.is_zero() {
+            let mut tenant_work = account.work_by_tenant.remove(&class.tenant).unwrap_or_default();
+            tenant_work[class.priority] = tenant_work[class.priority] - old_work + new_work;
+            if !tenant_work.sum_all().is_zero() {
                 account.work_by_tenant.insert(class.tenant, tenant_work);
             }
             if account.total_work > limit {

@@ -41,7 +41,7 @@ impl RootSearch<'_> {
         if !can_search_by_shard(self.indexes, self.request, self.options, is_recent) {
             return None;
         }
-        let create_fan_out = || Result::<_>::Ok(Arc::new(FanOut::new(environment.get_core_count())));
+        let create_fan_out = || Result::<_>::Ok(Arc::new(FanOut::new(environment)));
         self.node
             .fan_outs
             .get_or_insert_with(&(self.indexes[0].uuid, self.ticket.get_tenant()), create_fan_out)

@@ -7,7 +7,7 @@ use dunlin_core::MonotonicTime;
 use super::Leader;
 use crate::coordinator::autoscaling::NodeSample;
 use crate::coordinator::health::MemberObservations;
-use crate::{Autoscaling, Role};
+use crate::{Autoscaling, Demand, Role};
 
 const MIN_LOAD_CHANGE_PERCENT: u8 = 15;
 /// Bounds the size of a delta when the load of thousands of members changes at once.
@@ -38,12 +38,18 @@ impl Leader {
                 // More nodes do not help while the store is down.
                 queue_pressure: if load.is_store_unreachable { 0.0 } else { load.queue_pressure },
                 refused_fraction: if load.is_store_unreachable { 0.0 } else { load.refused_fraction },
-                unanswered_fraction: load.unanswered_fraction,
             });
             if is_outage {
                 scaler.hold_count(now);
             }
-            scaler.add_sample(samples, now);
+            let loads = self.observations.members.values().map(|row| &row.load);
+            let demand_ratio = match role {
+                _ if is_outage => 1.0,
+                Role::Searcher => Demand::compute_ratio(loads.map(|load| load.search_demand)),
+                _ if loads.clone().any(|load| load.is_store_throttling) => 1.0,
+                _ => Demand::compute_ratio(loads.map(|load| load.write_demand)),
+            };
+            scaler.add_sample(samples, demand_ratio, now);
         }
         let counts = self.searcher_scaler.get_settled_count().zip(self.indexer_scaler.get_settled_count());
         self.has_unpublished_changes |= std::mem::replace(&mut self.state.desired_counts, counts) != counts;
