@@ -9,6 +9,7 @@ mod corpus;
 mod drill_down;
 mod elasticsearch;
 mod engine;
+mod esql;
 mod measure;
 mod report;
 
@@ -36,7 +37,10 @@ pub struct CompareOptions {
     /// Measures the surge's drill-down steps on its generated lines, instead of six shapes on a corpus.
     #[arg(long, conflicts_with_all = ["corpus", "shapes", "cold_samples"])]
     drill_down: bool,
-    /// With --drill-down: the steps of each kind in one round.
+    /// Measures ES|QL on the corpus: against the equivalent `_search`, and its extraction against ClickHouse.
+    #[arg(long, conflicts_with_all = ["drill_down", "shapes", "cold_samples", "opensearch_prefix"])]
+    esql: bool,
+    /// With --drill-down or --esql: the steps of each kind in one round.
     #[arg(long, default_value = "32")]
     steps_per_round: std::num::NonZeroUsize,
     /// [default: the whole corpus, or 10000000 with --drill-down]
@@ -54,7 +58,7 @@ pub struct CompareOptions {
     /// Another version's `dunlin` executable, to measure in the same rounds.
     #[arg(long)]
     baseline_binary: Option<PathBuf>,
-    /// [default: dunlin, dunlin-dev unless with --drill-down, and every configuration of each other engine whose path is given]
+    /// [default: dunlin, dunlin-dev unless with --drill-down or --esql, and every configuration of each other engine whose path is given]
     #[arg(long, value_enum, value_delimiter = ',')]
     engines: Vec<EngineKind>,
     /// [default: all]
@@ -89,9 +93,11 @@ impl CompareOptions {
         let is_selected = |kind: &EngineKind| match kind {
             _ if !self.engines.is_empty() => self.engines.contains(kind),
             EngineKind::Dunlin => true,
-            EngineKind::DunlinDev => !self.drill_down,
+            EngineKind::DunlinDev => !self.drill_down && !self.esql,
             EngineKind::DunlinBaseline => self.baseline_binary.is_some(),
             EngineKind::Opensearch => self.opensearch_prefix.is_some(),
+            // Its indexes do not serve extraction.
+            EngineKind::ClickhouseSearch if self.esql => false,
             EngineKind::Clickhouse | EngineKind::ClickhouseSearch => self.chdb_python.is_some(),
         };
         EngineKind::value_variants().iter().copied().filter(is_selected).collect()
@@ -152,6 +158,10 @@ pub async fn run_compare(options: CompareOptions) -> Result<bool> {
         disagreements.extend(engine.check_line_count(corpus.get_line_count()).await?);
     }
 
+    if options.esql {
+        let engines = Vec::from_iter(engines.into_iter().map(|(engine, _)| engine));
+        return esql::compare_queries(&options, &corpus, &engines, disagreements).await;
+    }
     for shape in options.list_shapes() {
         let queries = corpus.draw_queries(shape, options.seed, QUERY_POOL_SIZE);
         for query in &queries[..CHECKED_QUERY_COUNT] {
