@@ -64,14 +64,9 @@ fn prune_stages(query: &BoundQuery, stages: &[Stage], needed_slots: impl IntoIte
                     continue;
                 }
             }
-            Stage::Expand { input, .. } => needed.extend([*input]),
-            Stage::Aggregate(grouping) | Stage::JoinAggregates(grouping) => {
-                needed.extend(list_inputs(grouping))
-            }
-            Stage::Sort(sort) => needed.extend(sort.iter().map(|key| key.slot)),
             _ => {}
         }
-        needed.extend(stage.get_expression().into_iter().flat_map(Expression::list_slots));
+        needed.extend(stage.list_inputs());
         kept.push(stage);
     }
     kept.reverse();
@@ -79,11 +74,6 @@ fn prune_stages(query: &BoundQuery, stages: &[Stage], needed_slots: impl IntoIte
         Vec::from_iter(needed.iter().filter_map(|slot| Some(query.fields.get(slot)?.input.clone())));
     fields.sort_unstable_by_key(|field| field.slot);
     Scan { fields, stages: kept }
-}
-
-fn list_inputs(grouping: &Grouping) -> impl Iterator<Item = Slot> {
-    let operands = grouping.aggregates.iter().flat_map(Aggregate::list_operands);
-    grouping.keys.iter().map(|key| key.0).chain(operands.flatten())
 }
 
 struct Planner<'a> {
@@ -178,7 +168,7 @@ impl Planner<'_> {
     }
 
     fn plan_groups(&self, grouping: &Grouping) -> Result<Vec<PlannedSearch>> {
-        let scan = self.create_scan(list_inputs(grouping))?;
+        let scan = self.create_scan(grouping.list_inputs())?;
         let final_stages =
             prune_stages(self.query, &self.query.stages[self.boundary + 1..], self.slots.clone()).stages;
         let (mut searches, mut request) = (Vec::new(), self.base_request.clone());

@@ -51,7 +51,7 @@ pub(crate) fn read_table(fields: &[InputField], response: &SearchResponse) -> Re
         Some(AggregationResult::TopHits { hits, .. }) => hits,
         _ => &response.result.hits,
     };
-    let mut columns = Vec::from_iter(fields.iter().map(|field| (field.slot, Vec::new())));
+    let mut columns = Vec::from_iter(fields.iter().map(|field| (field.slot, Vec::with_capacity(hits.len()))));
     let (mut readers_by_index, mut values_by_path) =
         (HashMap::default(), HashMap::<String, Vec<SourceValue>>::default());
     for hit in hits {

@@ -11,7 +11,7 @@ const MAX_KEY_COUNT: usize = 1_024;
 
 #[derive(Debug)]
 pub struct Dissect {
-    prefix: String,
+    prefix: Box<Finder<'static>>,
     delimiters: Vec<Delimiter>,
     fields: Vec<Field>,
     append_separator: String,
@@ -43,7 +43,7 @@ impl Dissect {
         let create_error =
             |cause: &str| format_error!(InvalidArgument, "the dissect pattern [{pattern:.200}] {cause}");
         let mut parts = pattern.split("%{");
-        let prefix = parts.next().unwrap_or_default().to_owned();
+        let prefix = Box::new(Finder::new(parts.next().unwrap_or_default()).into_owned());
         let (mut delimiters, mut fields, mut field_indexes) = (Vec::new(), Vec::new(), HashMap::default());
         for (key_index, part) in parts.enumerate() {
             if key_index == MAX_KEY_COUNT {
@@ -98,6 +98,13 @@ impl Dissect {
         size_of_val(&self.delimiters[..]) + size_of_val(&self.fields[..])
     }
 
+    /// The prefix and the delimiters, unless they are empty. A matching text has all of them, and nothing else decides
+    /// where it is split.
+    pub fn list_required_literals(&self) -> impl Iterator<Item = &Finder<'static>> {
+        let delimiters = self.delimiters.iter().map(|delimiter| &delimiter.finder);
+        [&*self.prefix].into_iter().chain(delimiters).filter(|finder| !finder.needle().is_empty())
+    }
+
     /// If `text` matches, returns each field's name and value.
     pub fn extract_fields<'a>(
         &'a self,
@@ -120,7 +127,10 @@ impl Dissect {
 
     /// The value of each key. Any text after a final delimiter is ignored.
     fn split_text<'a>(&self, text: &'a str) -> Option<Vec<&'a str>> {
-        let mut rest = text.strip_prefix(&self.prefix).filter(|rest| !rest.is_empty())?;
+        let mut rest = text.get(self.prefix.needle().len()..).filter(|rest| !rest.is_empty())?;
+        if !self.prefix.needle().is_empty() && !text.as_bytes().starts_with(self.prefix.needle()) {
+            return None;
+        }
         let mut values = Vec::with_capacity(self.delimiters.len());
         for Delimiter { finder, is_repeatable } in &self.delimiters {
             let delimiter = finder.needle();

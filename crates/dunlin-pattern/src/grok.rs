@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use dunlin_core::{HashMap, Result, format_error};
+use memchr::memmem::Finder;
 
 use crate::regex::{Dialect, MAX_PATTERN_BYTES};
 use crate::{Captures, Regex, WorkBudget};
@@ -111,6 +112,11 @@ impl Grok {
 
     pub fn estimate_memory_bytes(&self) -> usize {
         self.regex.estimate_memory_bytes()
+    }
+
+    /// Texts that every match contains.
+    pub fn list_required_literals(&self) -> impl Iterator<Item = &Finder<'static>> {
+        self.regex.list_required_literals()
     }
 
     /// If `text` matches, returns the first value of each of [`Self::list_fields`], or `None` for one outside the match.

@@ -87,6 +87,9 @@ fn common_mismatches_take_linear_work() {
         [r"\S+@\S+", r"(\w+)+!", "%{DATA} %{DATA} %{DATA} !", "%{GREEDYDATA} %{GREEDYDATA} %{GREEDYDATA}!"];
     for (pattern, word) in patterns.into_iter().flat_map(|pattern| [(pattern, "aa"), (pattern, "a ")]) {
         assert_eq!(extract_grok_values(pattern, &word.repeat(50_000)), Ok(None), "{pattern} on {word}");
+        // Without a required literal, every start is tried.
+        let pattern = pattern.replace(['@', '!'], "[@!]");
+        assert_eq!(extract_grok_values(&pattern, &word.repeat(50_000)), Ok(None), "{pattern} on {word}");
     }
 }
 
@@ -100,7 +103,7 @@ fn superlinear_matches_and_expansions_reach_a_limit() {
         "((a{99}){99}){999}",
         "(((){999}){999}){999}",
     ] {
-        let result = extract_grok_values(pattern, &"a".repeat(50_000));
+        let result = extract_grok_values(pattern, &("a".repeat(50_000) + " b"));
         assert!(
             matches!(result.unwrap_err().kind, ErrorKind::LimitExceeded | ErrorKind::InvalidArgument),
             "{pattern}"

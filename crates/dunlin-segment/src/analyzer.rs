@@ -60,7 +60,7 @@ pub fn append_lowercase(text: &str, output: &mut String) {
 
 /// Stored strings are valid UTF-8 unless the segment is malformed.
 #[inline]
-pub(crate) fn convert_to_str(bytes: &[u8]) -> &str {
+pub fn convert_to_str(bytes: &[u8]) -> &str {
     simdutf8::basic::from_utf8(bytes).unwrap_or_default()
 }
 

@@ -96,6 +96,14 @@ impl SegmentIndexes {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Whether `column` has an index, which proves that no row has several values in it.
+    pub fn has_single_values(&self, column: ColumnId) -> bool {
+        let (keys, slots) = &*self.lock_slots();
+        keys.iter().zip(slots).any(|entry| {
+            matches!(entry, (IndexKey::Values(id) | IndexKey::HashedPostings(id), Slot::Built(_)) if *id == column)
+        })
+    }
+
     /// As [`IndexReader::find_letter_pairs`], but counts no scan.
     pub fn get_letter_pairs(&self) -> Option<Arc<LetterPairs>> {
         let (keys, slots) = &*self.lock_slots();

@@ -194,8 +194,8 @@ fn hash_string(string: &[u8]) -> u32 {
 }
 
 #[derive(Default)]
-pub(crate) struct Interner {
-    pub strings: StringList,
+pub struct Interner {
+    pub(crate) strings: StringList,
     /// Open addressing. A slot is 0 or `hash << 32 | id + 1`, and at most half are in use. May be
     /// empty until there is a second string.
     slots: Vec<u64>,
@@ -203,17 +203,22 @@ pub(crate) struct Interner {
 
 impl Interner {
     /// Holds the keys of a typical document without growing.
-    pub fn create_for_keys() -> Self {
+    pub(crate) fn create_for_keys() -> Self {
         let (bytes, ends) = (Vec::with_capacity(1_000), Vec::with_capacity(INITIAL_SLOT_COUNT));
         Self { strings: StringList { bytes, ends }, slots: vec![0; 2 * INITIAL_SLOT_COUNT] }
     }
 
     #[inline]
-    pub fn len(&self) -> u32 {
+    pub(crate) fn len(&self) -> u32 {
         self.strings.len()
     }
 
-    /// A new string gets the id `len()`.
+    /// By id.
+    pub fn list_strings(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        self.strings.iter()
+    }
+
+    /// A new string gets the next id.
     #[inline(always)]
     pub fn intern(&mut self, string: &[u8]) -> u32 {
         if self.strings.ends.len() * 2 >= self.slots.len() {
@@ -235,7 +240,7 @@ impl Interner {
     /// Interns the strings of `batch`, passes their ids to `push_id`, and clears it. The cache misses of a
     /// large table overlap here, which they cannot when strings arrive between other work.
     #[inline(never)]
-    pub fn intern_batch(&mut self, batch: &mut StringList, mut push_id: impl FnMut(u32)) {
+    pub(crate) fn intern_batch(&mut self, batch: &mut StringList, mut push_id: impl FnMut(u32)) {
         let mut strings = batch.iter();
         while strings.len() > 0 {
             if self.len() < 2 {

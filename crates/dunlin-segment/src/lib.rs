@@ -31,7 +31,8 @@ mod section;
 mod shapes;
 
 pub use analyzer::{
-    MAX_TOKEN_CHARACTERS, append_lowercase, classify_token, tokenize, tokenize_unsplit, visit_token_spans,
+    MAX_TOKEN_CHARACTERS, append_lowercase, classify_token, convert_to_str, tokenize, tokenize_unsplit,
+    visit_token_spans,
 };
 pub use bitmap::Bitmap;
 pub use build::{
@@ -42,7 +43,7 @@ pub use build::{
 pub use chunk::{ChunkSource, MemoizedChunks, MissingChunks, ReadError, ReadResult, verify_chunk};
 pub use column::{
     ClassFrequency, DictionaryId, Number, NumberColumn, OrderedDates, Postings, Selection, StringColumn,
-    TemplateCodes, TokenFragment, TokenMatcher, ValueIndex, ValueType,
+    TemplateCodes, TemplateReader, TokenFragment, TokenMatcher, ValueIndex, ValueType,
 };
 pub use directory::{DirectoryKey, DirectoryWriter, SegmentKeys, decode_directory_buckets};
 pub use document::field_paths::visit_field_paths;
@@ -59,6 +60,7 @@ pub use index::{
     CodedColumn, ColumnStatistics, ExactValue, IndexAccess, IndexBudget, IndexReader, IndexSource,
     LetterPairs, MAX_INDEXED_ROWS, RowFilter, RunLayout, RunSegments, SegmentIndexes, SegmentVisitor,
 };
+pub use interner::Interner;
 pub use kernels::extract_labelled_rows;
 pub use minute_counts::{CountedValue, MINUTE_MILLISECONDS, MinuteCounts};
 pub use packed::PackedArray;

@@ -71,6 +71,15 @@ impl CharacterClass {
         size_of::<Self>() + size_of_val(&self.ranges[..])
     }
 
+    pub fn find_only_character(&self) -> Option<char> {
+        if let [(first, last)] = self.ranges[..] { (first == last).then_some(first) } else { None }
+    }
+
+    /// In bytes.
+    pub fn get_max_length(&self) -> usize {
+        self.ranges.last().map_or(0, |range| range.1.len_utf8())
+    }
+
     fn contains(&self, character: char) -> bool {
         let index = self.ranges.partition_point(|range| range.1 < character);
         self.ranges.get(index).is_some_and(|range| range.0 <= character)

@@ -7,6 +7,7 @@ use fancy_regex::{Assertion, Expr, LookAround};
 
 use super::Dialect;
 use super::class::{ByteSet, CharacterClass};
+use super::literals::{RequiredLiteral, list_required_literals};
 
 const MAX_PROGRAM_BYTES: usize = 8 << 20;
 const MAX_LOOKBEHIND_CHARACTERS: usize = 1_024;
@@ -14,6 +15,7 @@ const MAX_LOOKBEHIND_CHARACTERS: usize = 1_024;
 #[derive(Debug)]
 pub(super) struct Program {
     pub instructions: Vec<Instruction>,
+    pub required_literals: Vec<RequiredLiteral>,
     pub group_count: usize,
     /// Two for each group, then those of loops.
     pub slot_count: usize,
@@ -116,6 +118,7 @@ pub(super) fn compile_program(root: &Expr, dialect: Dialect) -> Result<Program> 
     let group_count = group_numbers.len();
     let program = Program {
         instructions: Vec::new(),
+        required_literals: Vec::new(),
         group_count,
         slot_count: 2 * group_count + 2,
         dialect,
@@ -125,6 +128,8 @@ pub(super) fn compile_program(root: &Expr, dialect: Dialect) -> Result<Program> 
     compiler.compile_expression(root, memoization)?;
     compiler.add_operation(Operation::Match);
     compute_first_bytes(&mut compiler.program.instructions);
+    compiler.program.required_literals = list_required_literals(&compiler.program.instructions);
+    compiler.program.memory_bytes += size_of_val(&compiler.program.required_literals[..]);
     Ok(compiler.program)
 }
 

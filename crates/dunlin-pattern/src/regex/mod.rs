@@ -3,12 +3,14 @@
 
 mod class;
 mod compile;
+mod literals;
 mod search;
 
 use std::ops::Range;
 
 use dunlin_core::{HashMap, Result, format_error};
 use fancy_regex::Expr;
+use memchr::memmem::Finder;
 
 use self::compile::{Program, compile_program};
 pub use self::search::Captures;
@@ -65,6 +67,11 @@ impl Regex {
 
     pub fn estimate_memory_bytes(&self) -> usize {
         self.program.memory_bytes
+    }
+
+    /// Texts that every match contains.
+    pub(crate) fn list_required_literals(&self) -> impl Iterator<Item = &Finder<'static>> {
+        self.program.required_literals.iter().map(|literal| &literal.finder)
     }
 
     /// Finds the first match that starts at the byte offset `start` or later, and stores its groups in `captures`.

@@ -9,6 +9,7 @@ use fancy_regex::Assertion;
 
 use super::Dialect;
 use super::compile::{Instruction, Operation, Program, SubprogramKind};
+use super::literals::RequiredLiteral;
 use crate::WorkBudget;
 
 const UNSET: u32 = u32::MAX;
@@ -80,7 +81,7 @@ pub(super) fn find_match(
     captures.slots.resize(slot_count, UNSET);
     let step_limit = budget.count_remaining_steps();
     let mut search = Search { instructions, dialect, text, captures, step_count: slot_count / 8, step_limit };
-    let result = search.find_first_match(start);
+    let result = search.find_first_match(start, program.required_literals.first());
     budget.charge_steps(search.step_count)?;
     result.map_err(|LimitReached| {
         format_error!(LimitExceeded, "a match exceeds the limit of {MAX_FRAME_COUNT} pending alternatives")
@@ -88,10 +89,35 @@ pub(super) fn find_match(
 }
 
 impl Search<'_> {
-    fn find_first_match(&mut self, first_start: usize) -> Result<Option<Range<usize>>, LimitReached> {
-        let Instruction { operation, first_bytes } = &self.instructions[0];
-        let is_anchored = matches!(operation, Operation::Assertion(Assertion::StartText));
-        for start in first_start..if is_anchored { 1 } else { self.text.len() + 1 } {
+    fn find_first_match(
+        &mut self,
+        mut first_start: usize,
+        literal: Option<&RequiredLiteral>,
+    ) -> Result<Option<Range<usize>>, LimitReached> {
+        let is_anchored =
+            matches!(self.instructions[0].operation, Operation::Assertion(Assertion::StartText));
+        let Some(RequiredLiteral { finder, max_offset }) = literal.filter(|_| !is_anchored) else {
+            return self.try_starts(first_start..if is_anchored { 1 } else { self.text.len() + 1 });
+        };
+        while let Some(rest) = self.text.as_bytes().get(first_start..) {
+            let distance = finder.find(rest);
+            self.step_count += distance.map_or(rest.len(), |distance| distance + finder.needle().len());
+            let Some(position) = distance.map(|distance| first_start + distance) else { break };
+            if self.step_count > self.step_limit {
+                return Err(LimitReached);
+            } else if let Some(range) =
+                self.try_starts(first_start.max(position.saturating_sub(*max_offset))..position + 1)?
+            {
+                return Ok(Some(range));
+            }
+            first_start = position + 1;
+        }
+        Ok(None)
+    }
+
+    fn try_starts(&mut self, starts: Range<usize>) -> Result<Option<Range<usize>>, LimitReached> {
+        let first_bytes = &self.instructions[0].first_bytes;
+        for start in starts {
             self.step_count += 1;
             if first_bytes.matches_at(self.text, start)
                 && self.text.is_char_boundary(start)

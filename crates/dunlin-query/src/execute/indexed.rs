@@ -71,6 +71,14 @@ impl FilterResolver<'_> {
         let (reader, mut union) = (self.reader, RowFilter::create_empty());
         match (node, field.source) {
             (Node::All(_), _) => return Ok(RowFilter::default()),
+            (Node::Computed(plan), _)
+                if plan.matches_all_rows(
+                    |path| reader.source.find_columns(path),
+                    |column| reader.access.indexes.has_single_values(column.id),
+                ) =>
+            {
+                return Ok(RowFilter::default());
+            }
             (Node::None, _) => {}
             (Node::ConstantScore(node) | Node::Boost(node, _), _) => return self.resolve_node(node, field),
             (Node::Bool(node), _) => return self.resolve_bool(node, field),
@@ -442,6 +450,7 @@ enum Counting<'a> {
 fn may_resolve_node(node: &Node) -> bool {
     match node {
         Node::All(_) | Node::None | Node::Leaf(_) => true,
+        Node::Computed(plan) => plan.request.regular_outcome == Some(true),
         Node::Bool(inner) => {
             inner.min_should_count <= 1 && node.list_positive_children().chain(&inner.must_not).all(may_resolve_node)
         }

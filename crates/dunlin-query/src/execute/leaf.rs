@@ -487,6 +487,15 @@ impl<'a> GroupReader<'a> {
                     })?;
                 }
             }
+            // A comparison of a piped query, and the test that its field is single-valued.
+            Node::Bool(inner)
+                if let ([clause, Node::Computed(plan)], 0) =
+                    (&inner.filter[..], inner.must.len() + inner.should.len() + inner.must_not.len())
+                    && plan.request.regular_outcome == Some(true) =>
+            {
+                is_complete = self.evaluate_computed_filter(plan, all_rows)? == *all_rows
+                    && self.collect_selections(clause, field, all_rows, output)?;
+            }
             _ if node.is_union_of_children() => {
                 for node in node.list_positive_children() {
                     is_complete = is_complete && self.collect_selections(node, field, all_rows, output)?;

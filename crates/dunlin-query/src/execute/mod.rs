@@ -5,6 +5,7 @@ mod collapse;
 mod composite;
 mod dates;
 mod evaluate;
+mod extraction;
 mod group;
 mod hits;
 mod indexed;

@@ -90,6 +90,15 @@ impl<'a> TestBuilder<'a> {
                 Some(ValueTest::AtLeast(1, tests.collect::<Option<_>>()?))
             }
             Node::Leaf(leaf) => self.build_leaf_test(leaf, path?),
+            Node::Computed(plan) => {
+                let (segment, group) = (self.segment, self.group);
+                let find_columns = |path: &str| {
+                    Vec::from_iter(segment.find_columns(path).filter(|column| group.has_column(column.id)))
+                };
+                // The counts are used only if they have this column, which is then single-valued.
+                let is_counted = |column: ColumnInfo<'a>| self.column.get_or_insert(column).id == column.id;
+                plan.matches_all_rows(find_columns, is_counted).then_some(ValueTest::Constant(true))
+            }
             _ => None,
         }
     }

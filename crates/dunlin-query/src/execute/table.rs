@@ -1,21 +1,26 @@
 //! Reads a row group into a batch, for a computed filter or a table aggregation.
 
-use dunlin_core::{Result, SegmentId, check_step};
-use dunlin_segment::{Bitmap, NumberColumn, ValueType};
+use dunlin_core::{HashSet, Result, SegmentId, check_step};
+use dunlin_segment::{Bitmap, ColumnInfo, NumberColumn, ValueType};
 
+use super::extraction::{extract_columns, find_plain_strings};
 use super::group::{GroupReader, StoredColumn, ValueColumn};
 use super::row_classes::RowClassifier;
 use super::rows::Rows;
 use super::state::CollectContext;
-use crate::plan::field::ValueField;
+use crate::plan::field::{Source, ValueField};
 use crate::plan::table::ScanPlan;
 use crate::table::batch::{Batch, Codes, Column};
 use crate::table::partial::PartialTable;
-use crate::table::{Cell, ComputedFilter, DataType, Scan, TableAggregation, TableOutput};
+use crate::table::{
+    Cell, ComputedFilter, DataType, Expression, Pattern, Scan, Slot, Stage, TableAggregation, TableOutput,
+};
 use crate::{Hit, Value};
 
 /// A column with more codes is read in batches of this many rows, whose cells fit in the processor's cache.
 const BATCH_ROW_COUNT: usize = 2_048;
+/// A scan with more columns keeps those batches even for an extraction, which bounds its memory.
+const MAX_UNBATCHED_COLUMN_COUNT: usize = 32;
 
 /// The stored columns of each field of a scan.
 type FieldColumns<'a> = Vec<Vec<ValueColumn<'a>>>;
@@ -66,23 +71,75 @@ fn read_column(stored: &[ValueColumn], data_type: DataType, rows: &[u32]) -> Res
     Ok(Column::from_cells(cells))
 }
 
-/// Calls `visit` with consecutive parts of `rows`, each with its batch.
+/// A stage that [`extract_columns`] runs.
+struct StoredExtraction<'a> {
+    stage_index: usize,
+    pattern: &'a Pattern,
+    column: &'a ValueColumn<'a>,
+    outputs: &'a [Option<Slot>],
+}
+
+/// Those of the stages before any filter that extract from a stored string column.
+fn list_stored_extractions<'a>(scan: &'a Scan, columns: &'a FieldColumns) -> Vec<StoredExtraction<'a>> {
+    let stages = scan
+        .stages
+        .iter()
+        .take_while(|stage| matches!(stage, Stage::Extract { .. } | Stage::Evaluate { .. }));
+    let find_extraction = |(stage_index, stage): (usize, &'a Stage)| {
+        let Stage::Extract { input: Expression::Column(slot), pattern, outputs } = stage else { return None };
+        let index =
+            scan.fields.iter().position(|field| field.slot == *slot && field.data_type.is_string())?;
+        Some(StoredExtraction { stage_index, pattern, column: find_plain_strings(&columns[index])?, outputs })
+    };
+    let count_columns = |stage: &Stage| {
+        if let Stage::Extract { outputs, .. } = stage { outputs.iter().flatten().count() } else { 1 }
+    };
+    let column_count = scan.fields.len() + scan.stages.iter().map(count_columns).sum::<usize>();
+    stages
+        .enumerate()
+        .filter(|_| column_count <= MAX_UNBATCHED_COLUMN_COUNT)
+        .filter_map(find_extraction)
+        .collect()
+}
+
+/// Calls `visit` with consecutive parts of `rows`, each with its batch and the stages that remain to be run on it.
+/// `output_slots` are read after those.
 fn visit_batches(
-    scan: &Scan,
+    (scan, output_slots): (&Scan, &[Slot]),
     columns: &FieldColumns,
     rows: Rows,
-    mut visit: impl FnMut(&[u32], Batch) -> Result<()>,
+    mut visit: impl FnMut(&[u32], Batch, &[&Stage]) -> Result<()>,
 ) -> Result<()> {
-    let has_many_codes = columns.iter().flatten().any(|column| column.code_count as usize > BATCH_ROW_COUNT);
+    let extractions = list_stored_extractions(scan, columns);
+    let mut stages = Vec::from_iter(&scan.stages);
+    extractions.iter().rev().for_each(|extraction| _ = stages.remove(extraction.stage_index));
+    let mut fields = Vec::from_iter(scan.fields.iter().zip(columns));
+    if !extractions.is_empty() {
+        let slots = HashSet::from_iter(
+            stages.iter().flat_map(|stage| stage.list_inputs()).chain(output_slots.iter().copied()),
+        );
+        fields.retain(|(field, _)| slots.contains(&field.slot));
+    }
+    // An extraction works once per template and variable of its batch.
+    let has_many_codes = extractions.is_empty()
+        && columns.iter().flatten().any(|column| column.code_count as usize > BATCH_ROW_COUNT);
     for rows in
         rows.list_rows(&mut Vec::new()).chunks(if has_many_codes { BATCH_ROW_COUNT } else { usize::MAX })
     {
         let mut batch = Batch::new(rows.len());
-        for (field, stored) in scan.fields.iter().zip(columns) {
+        for (field, stored) in &fields {
             check_step(rows.len())?;
             batch.set_column(field.slot, read_column(stored, field.data_type, rows)?);
         }
-        visit(rows, batch)?;
+        for StoredExtraction { pattern, column, outputs, .. } in &extractions {
+            let indexes = Vec::from_iter((0..outputs.len()).filter(|&index| outputs[index].is_some()));
+            for (&slot, column) in
+                outputs.iter().flatten().zip(extract_columns(pattern, &indexes, column, rows)?)
+            {
+                batch.set_column(slot, column);
+            }
+        }
+        visit(rows, batch, &stages)?;
     }
     Ok(())
 }
@@ -90,13 +147,39 @@ fn visit_batches(
 /// Whether each row has at most one value in `stored`, of a kind that `data_type` reads.
 fn is_regular(stored: &[ValueColumn], data_type: DataType) -> bool {
     let [column] = stored else { return stored.is_empty() };
-    !column.may_be_multi_valued()
-        && match column.get_value_type() {
-            ValueType::String => data_type.is_string(),
-            ValueType::Boolean => data_type == DataType::Boolean,
-            ValueType::Float => data_type == DataType::Double,
-            ValueType::Integer | ValueType::Unsigned => data_type.is_number(),
-        }
+    !column.may_be_multi_valued() && is_regular_type(column.get_value_type(), data_type)
+}
+
+fn is_regular_type(value_type: ValueType, data_type: DataType) -> bool {
+    match value_type {
+        ValueType::String => data_type.is_string(),
+        ValueType::Boolean => data_type == DataType::Boolean,
+        ValueType::Float => data_type == DataType::Double,
+        ValueType::Integer | ValueType::Unsigned => data_type.is_number(),
+    }
+}
+
+impl ScanPlan<ComputedFilter> {
+    /// Whether the filter matches every row, judged without opening a column. `find_columns` lists those of a path.
+    pub(super) fn matches_all_rows<'a, Columns: IntoIterator<Item = ColumnInfo<'a>>>(
+        &self,
+        find_columns: impl Fn(&str) -> Columns,
+        mut has_single_values: impl FnMut(ColumnInfo<'a>) -> bool,
+    ) -> bool {
+        let mut fields = self.request.scan.fields.iter().zip(&self.fields);
+        self.request.regular_outcome == Some(true)
+            && fields.all(|(field, values)| {
+                let [(Source::Columns(path), conversion)] = &values.parts[..] else { return false };
+                let mut columns = find_columns(path)
+                    .into_iter()
+                    .filter(|column| conversion.accepts_some(column.value_type));
+                let (first, second) = (columns.next(), columns.next());
+                second.is_none()
+                    && first.is_none_or(|column| {
+                        is_regular_type(column.value_type, field.data_type) && has_single_values(column)
+                    })
+            })
+    }
 }
 
 impl GroupReader<'_> {
@@ -118,9 +201,9 @@ impl GroupReader<'_> {
             None => {}
         }
         let rows = Rows::Masked { bitmap: candidates, start: 0, end: candidates.len() };
-        visit_batches(scan, &columns, rows, |rows, mut batch| {
+        visit_batches((scan, &[]), &columns, rows, |rows, mut batch, stages| {
             batch.track_origins();
-            batch.run_stages(&scan.stages)?;
+            batch.run_stages(stages.iter().copied())?;
             batch.list_origins().iter().for_each(|&index| matches.insert(rows[index as usize]));
             Ok(())
         })?;
@@ -175,12 +258,16 @@ impl<'a> TableCollector<'a> {
         };
         let rows = representatives.as_ref().map_or(rows, |representatives| Rows::List(&representatives.rows));
         let mut batch_end = 0;
-        visit_batches(&table.scan, &self.columns, rows, |rows, mut batch| {
+        let output_slots = match &table.output {
+            TableOutput::Groups { grouping, .. } => Vec::from_iter(grouping.list_inputs()),
+            TableOutput::TopRows { sort, .. } => sort.iter().map(|key| key.slot).collect(),
+        };
+        visit_batches((&table.scan, &output_slots), &self.columns, rows, |rows, mut batch, stages| {
             batch_end += rows.len();
             if let Some(representatives) = &representatives {
                 batch.set_weights(&representatives.weights[batch_end - rows.len()..batch_end]);
             }
-            self.result.add_batch(table, batch, |index| {
+            self.result.add_batch(&table.output, batch, stages, |index| {
                 let row = rows[index as usize];
                 let (timestamp, sequence) =
                     self.hit_columns.as_ref().map_or((0, 0), |(timestamps, sequences)| {

@@ -115,6 +115,17 @@ impl Column {
         &self.cells[self.codes.row_codes[row as usize] as usize]
     }
 
+    pub fn list_true_rows(&self) -> Vec<u32> {
+        let flags = Vec::from_iter(self.cells.iter().map(|cell| cell.get_boolean() == Some(true)));
+        let (mut rows, mut row_count) = (vec![0; self.codes.row_codes.len()], 0);
+        for (row, &code) in (0..).zip(&self.codes.row_codes) {
+            rows[row_count] = row;
+            row_count += usize::from(flags[code as usize]);
+        }
+        rows.truncate(row_count);
+        rows
+    }
+
     /// Codes that are equal exactly if the cells are.
     pub fn compute_distinct_codes(&self) -> Result<Rc<Codes>> {
         let (mut numbers, mut previous) = (HashMap::default(), None);

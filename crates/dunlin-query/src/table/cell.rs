@@ -188,6 +188,9 @@ pub fn convert_value(value: &Value, target: DataType) -> Option<Value> {
         (DataType::DateNanos, _) => None,
         (DataType::Double, Value::String(text)) => create_float(text.trim().parse().ok()?),
         (DataType::Double, _) => create_float(value.to_f64()?),
+        (_, Value::String(text)) if let Ok(integer) = text.parse::<i64>() => {
+            create_integer(integer.into(), target)
+        }
         (_, Value::String(text)) => convert_value(&Value::parse_number(text)?, target),
         (_, Value::Integer(integer) | Value::DateNanos(integer)) => create_integer((*integer).into(), target),
         // As in Java, a tie is rounded up.

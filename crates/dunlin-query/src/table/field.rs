@@ -151,6 +151,14 @@ impl SourceReader {
         timestamp: Timestamp,
         find_values: impl Fn(&str) -> &'a [SourceValue<'a>],
     ) -> Cell {
+        if let [(Source::Columns(path), conversion)] = &self.values.parts[..]
+            && let [scalar] = find_values(path)
+        {
+            return self
+                .data_type
+                .coerce_value(convert_scalar(conversion.exclude_overflows(), scalar))
+                .into();
+        }
         let values = self.values.parts.iter().flat_map(|(source, conversion)| {
             let (value, scalars) = match source {
                 Source::Columns(path) => (Value::Missing, find_values(path)),

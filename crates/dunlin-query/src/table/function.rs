@@ -186,6 +186,9 @@ impl Function {
                     .cloned()
                     .map(Cell::Single);
             }
+            Self::Convert(target) if let [value] = values => {
+                return convert_value(value, *target).map(Cell::Single);
+            }
             Self::Convert(target) => {
                 return Some(values.iter().filter_map(|value| convert_value(value, *target)).collect());
             }

@@ -100,6 +100,16 @@ impl Stage {
         matches!(self, Self::Evaluate { .. } | Self::Filter(_) | Self::Extract { .. } | Self::Expand { .. })
     }
 
+    /// The columns that the stage reads.
+    pub fn list_inputs(&self) -> Vec<Slot> {
+        match self {
+            Self::Expand { input, .. } => vec![*input],
+            Self::Aggregate(grouping) | Self::JoinAggregates(grouping) => grouping.list_inputs().collect(),
+            Self::Sort(sort) => sort.iter().map(|key| key.slot).collect(),
+            _ => self.get_expression().map(Expression::list_slots).unwrap_or_default(),
+        }
+    }
+
     pub fn get_expression(&self) -> Option<&Expression> {
         match self {
             Self::Evaluate { expression, .. }
@@ -123,6 +133,13 @@ pub struct Grouping {
     /// The input and the output of each key. A row is in one group for each combination of its distinct values.
     pub keys: Vec<(Slot, Slot)>,
     pub aggregates: Vec<Aggregate>,
+}
+
+impl Grouping {
+    pub fn list_inputs(&self) -> impl Iterator<Item = Slot> {
+        let operands = self.aggregates.iter().flat_map(Aggregate::list_operands);
+        self.keys.iter().map(|key| key.0).chain(operands.flatten())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

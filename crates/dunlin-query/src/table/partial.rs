@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::batch::Batch;
 use super::grouping::{Groups, measure_values};
 use super::stages::compare_sort_values;
-use super::{SortColumn, TableAggregation, TableOutput};
+use super::{SortColumn, Stage, TableAggregation, TableOutput};
 use crate::{AggregationResult, Hit, Value};
 
 /// Only the member for the aggregation's [`TableOutput`] is filled.
@@ -29,21 +29,22 @@ impl PartialTable {
         size_of::<Self>() + self.groups.get_heap_size() + size_of_val(&self.top_rows[..]) + value_bytes
     }
 
-    /// `create_hit` takes a row of `batch`, which has the scan's fields.
+    /// `create_hit` takes a row of `batch`, on which `stages` of the scan have yet to run.
     pub fn add_batch(
         &mut self,
-        table: &TableAggregation,
+        output: &TableOutput,
         mut batch: Batch,
+        stages: &[&Stage],
         create_hit: impl Fn(u32) -> Hit,
     ) -> Result<()> {
-        match &table.output {
+        match output {
             TableOutput::Groups { grouping, .. } => {
-                batch.run_stages(&table.scan.stages)?;
+                batch.run_stages(stages.iter().copied())?;
                 self.groups.add_batch(grouping, &mut batch)
             }
             TableOutput::TopRows { sort, limit } => {
                 batch.track_origins();
-                batch.run_stages(&table.scan.stages)?;
+                batch.run_stages(stages.iter().copied())?;
                 let origins = batch.list_origins();
                 let get_row_key = |row: u32| get_tie_key(&create_hit(origins[row as usize]));
                 for row in batch.sort_rows(sort, *limit as usize, |left, right| {

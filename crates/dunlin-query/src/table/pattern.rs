@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use dunlin_core::{Result, check_step};
+use dunlin_core::{Result, check_step, is_step_interrupted};
 use dunlin_pattern::{CaptureType, Captures, Dissect, Grok, Regex, WorkBudget};
+use memchr::memmem::Finder;
 use serde::{Deserialize, Serialize};
 
 use super::text::check_string_length;
@@ -107,6 +108,51 @@ impl Pattern {
         Ok(matches!(self.get_program()?, Program::Matcher(matcher) if matcher.matches_term(text)))
     }
 
+    /// For GROK and DISSECT: texts that every match contains.
+    pub(crate) fn list_required_literals(&self) -> Result<Vec<&Finder<'static>>> {
+        Ok(match self.get_program()? {
+            Program::Grok(grok) => grok.list_required_literals().collect(),
+            Program::Dissect(dissect) => dissect.list_required_literals().collect(),
+            _ => Vec::new(),
+        })
+    }
+
+    /// If `text` matches, calls `visit(output index, value)` with each value of each output, in order.
+    #[inline]
+    pub(crate) fn visit_outputs(
+        &self,
+        text: &str,
+        captures: &mut Captures,
+        mut visit: impl FnMut(usize, &str),
+    ) -> Result<()> {
+        let budget = &mut WorkBudget::from_input_length(text.len());
+        match self.get_program()? {
+            Program::Grok(grok) if grok.extract_values(text, captures, budget)?.is_some() => {
+                for (index, field) in grok.list_fields().iter().enumerate() {
+                    field.list_values(text, captures).for_each(|value| visit(index, value));
+                }
+            }
+            Program::Dissect(dissect) => {
+                let fields = dissect.extract_fields(text, budget)?.into_iter().flatten();
+                fields.enumerate().for_each(|(index, (_, value))| visit(index, &value));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// A value of [`Self::visit_outputs`] in the type of its output, or `Missing`.
+    pub(crate) fn convert_output(&self, index: usize, text: &str) -> Value {
+        let value = Value::String(text.to_owned());
+        match self.program.get() {
+            Some(Program::Grok(grok)) => match get_capture_type(grok.list_fields()[index].capture_type) {
+                DataType::Keyword => value,
+                data_type => convert_value(&value, data_type).unwrap_or_default(),
+            },
+            _ => value,
+        }
+    }
+
     /// Appends one cell to each used column, with what the pattern extracts from all of `inputs`.
     pub(super) fn append_outputs(
         &self,
@@ -115,39 +161,15 @@ impl Pattern {
         columns: &mut [Option<Vec<Cell>>],
     ) -> Result<()> {
         if let [Value::String(text)] = inputs {
-            let budget = &mut WorkBudget::from_input_length(text.len());
-            let append_cell = |column: &mut Vec<Cell>, cell: Cell| {
-                check_step(cell.estimate_work()).map(|()| column.push(cell))
-            };
-            match self.get_program()? {
-                Program::Grok(grok) if grok.extract_values(text, captures, budget)?.is_some() => {
-                    for (field, column) in grok.list_fields().iter().zip(columns) {
-                        let Some(column) = column else { continue };
-                        let convert_text = |text: &str| match (
-                            Value::String(text.to_owned()),
-                            get_capture_type(field.capture_type),
-                        ) {
-                            (value, DataType::Keyword) => Some(value),
-                            (value, data_type) => convert_value(&value, data_type),
-                        };
-                        append_cell(
-                            column,
-                            field.list_values(text, captures).filter_map(convert_text).collect(),
-                        )?;
-                    }
-                    return Ok(());
+            columns.iter_mut().flatten().for_each(|column| column.push(Cell::NULL));
+            return self.visit_outputs(text, captures, |index, text| {
+                if let Some(cell) = columns.get_mut(index).and_then(|column| column.as_mut()?.last_mut())
+                    && !is_step_interrupted(text.len() + cell.estimate_work())
+                {
+                    *cell =
+                        cell.get_values().iter().cloned().chain([self.convert_output(index, text)]).collect();
                 }
-                Program::Dissect(dissect) => {
-                    if let Some(fields) = dissect.extract_fields(text, budget)? {
-                        for ((_, value), column) in fields.zip(columns) {
-                            let Some(column) = column else { continue };
-                            append_cell(column, Value::String(value.into_owned()).into())?;
-                        }
-                        return Ok(());
-                    }
-                }
-                _ => {}
-            }
+            });
         }
         let part_count = if inputs.len() > 1 { inputs.len() } else { 0 };
         inputs[..part_count].chunks(1).try_for_each(|input| self.append_outputs(input, captures, columns))?;

@@ -90,7 +90,7 @@ impl Batch {
         })
     }
 
-    pub fn run_stages(&mut self, stages: &[Stage]) -> Result<()> {
+    pub fn run_stages<'a>(&mut self, stages: impl IntoIterator<Item = &'a Stage>) -> Result<()> {
         for stage in stages {
             check_step(self.count_rows() as usize)?;
             match stage {
@@ -99,8 +99,7 @@ impl Batch {
                 }
                 Stage::Filter(condition) => {
                     let column = self.evaluate_expression(condition)?;
-                    let is_true = |row: &u32| column.get_cell(*row).get_boolean() == Some(true);
-                    self.select_rows(&Vec::from_iter((0..self.count_rows()).filter(is_true)))?;
+                    self.select_rows(&column.list_true_rows())?;
                 }
                 Stage::Extract { input, pattern, outputs } => {
                     self.extract_columns(input, pattern, outputs)?

@@ -129,6 +129,33 @@ fn generate_grouping(rng: &mut Rng) -> Grouping {
     Grouping { keys, aggregates: (20..23).map(create_aggregate).collect() }
 }
 
+/// Returns the number of groups, after checking that `segments` give the same as `rows`.
+fn check_groups(
+    (segments, rows): (&[Segment], &Table),
+    stages: Vec<Stage>,
+    grouping: Grouping,
+    slots: Vec<Slot>,
+) -> usize {
+    let all_stages = [&stages[..], &[Stage::Aggregate(grouping.clone())]].concat();
+    let expected = run_stages(rows.clone(), &all_stages, &slots).unwrap();
+    let row_count = expected.row_count;
+    let fields = (0..).zip(FIELDS).map(|(slot, (name, data_type))| InputField {
+        name: name.to_owned(),
+        data_type,
+        slot,
+    });
+    let table = TableAggregation {
+        scan: Scan { fields: fields.collect(), stages },
+        output: TableOutput::Groups { grouping, final_stages: Vec::new(), slots },
+    };
+    let aggregations = vec![create_aggregation("table", AggregationKind::Table(table.into()), Vec::new())];
+    let request = SearchRequest { size: 0, aggregations, ..SearchRequest::default() };
+    let access = &mut Access::Optimized { cache: &mut Default::default(), max_round_count: 2 };
+    let result = run_search(&request, &Mapping::default(), segments, access).unwrap();
+    assert_eq!(result.aggregations, [AggregationResult::Table(expected)], "{all_stages:?}");
+    row_count
+}
+
 #[test]
 fn groups_of_representative_rows_equal_groups_of_all_rows() {
     for seed in 0..12 {
@@ -138,27 +165,7 @@ fn groups_of_representative_rows_equal_groups_of_all_rows() {
         for _ in 0..15 {
             let (stages, grouping) = (generate_stages(rng), generate_grouping(rng));
             let slots = Vec::from_iter(grouping.keys.iter().map(|key| key.1).chain(20..23));
-            let all_stages = [&stages[..], &[Stage::Aggregate(grouping.clone())]].concat();
-            let expected = run_stages(rows.clone(), &all_stages, &slots).unwrap();
-            let fields = (0..).zip(FIELDS).map(|(slot, (name, data_type))| InputField {
-                name: name.to_owned(),
-                data_type,
-                slot,
-            });
-            let table = TableAggregation {
-                scan: Scan { fields: fields.collect(), stages },
-                output: TableOutput::Groups { grouping, final_stages: Vec::new(), slots },
-            };
-            let aggregations =
-                vec![create_aggregation("table", AggregationKind::Table(table.into()), Vec::new())];
-            let request = SearchRequest { size: 0, aggregations, ..SearchRequest::default() };
-            let access = &mut Access::Optimized { cache: &mut Default::default(), max_round_count: 2 };
-            let result = run_search(&request, &Mapping::default(), &segments, access).unwrap();
-            assert_eq!(
-                result.aggregations,
-                [AggregationResult::Table(expected)],
-                "seed {seed}: {all_stages:?}"
-            );
+            check_groups((&segments, &rows), stages, grouping, slots);
         }
     }
 }
@@ -195,4 +202,71 @@ fn terms_of_template_categories_equal_categories_of_all_rows() {
             assert_eq!((buckets.len(), &counts), (expected.len(), &expected), "seed {seed}");
         }
     }
+}
+
+fn generate_extraction(rng: &mut Rng) -> (PatternSyntax, String) {
+    const DELIMITERS: [&str; 16] = [
+        " ", " ", " to ", " took ", "ms", "-", ".", ",", ":", "f-", "1", " of ", "e", "\x1b[0m", "用",
+        " was ",
+    ];
+    const CAPTURES: [&str; 6] = [
+        "%{INT:N:long}",
+        "%{WORD:N}",
+        "%{DATA:N}",
+        r"(?<N>\d{1,2})",
+        "(?:%{NUMBER:N}|x)",
+        "%{NOTSPACE:N} %{WORD:N}",
+    ];
+    let is_dissect = rng.u8(..3) > 0;
+    let mut text = ["", "", "", "connection ", "request for ", "pod "][rng.usize(..6)].to_owned();
+    for name in ["a", "b", "c"] {
+        let delimiter =
+            DELIMITERS[rng.usize(..DELIMITERS.len())].repeat(usize::from(name != "c" || rng.u8(..4) == 0));
+        text += &match is_dissect {
+            true if name == "c" && rng.u8(..4) == 0 => format!("%{{+a}}{delimiter}"),
+            true => format!("%{{{name}{}}}{delimiter}", ["", "->"][rng.usize(..2)]),
+            false => {
+                CAPTURES[rng.usize(..CAPTURES.len())]
+                    .replace(":N", &format!(":{name}"))
+                    .replace("<N", &format!("<{name}"))
+                    + &delimiter.replace('[', r"\[")
+            }
+        };
+    }
+    let append_separator = ["", "/", "7"][rng.usize(..3)].to_owned();
+    (if is_dissect { PatternSyntax::Dissect { append_separator } } else { PatternSyntax::Grok }, text)
+}
+
+#[test]
+fn extraction_from_templates_equals_extraction_from_all_rows() {
+    let mut matching_count = 0;
+    for seed in 0..10 {
+        let rng = &mut Rng::with_seed(seed);
+        let documents = generate_documents(rng);
+        let (segments, rows) = (build_segments(rng, &documents), create_table(&documents));
+        for _ in 0..50 {
+            let (syntax, text) = generate_extraction(rng);
+            let pattern = Pattern::new(syntax, &text);
+            let outputs = Vec::from_iter(
+                (4..)
+                    .take(pattern.list_outputs().unwrap().len())
+                    .map(|slot| (slot == 4 || rng.u8(..4) > 0).then_some(slot)),
+            );
+            let count =
+                Aggregate { function: AggregateFunction::Count, input: None, filter: None, output: 20 };
+            let maximum = Aggregate {
+                function: AggregateFunction::Max,
+                input: Some([MESSAGE, ID][rng.usize(..2)]),
+                output: 21,
+                ..count
+            };
+            let keys = Vec::from_iter(outputs.iter().flatten().copied().zip(10..));
+            let slots = Vec::from_iter(keys.iter().map(|key| key.1).chain([20, 21]));
+            let grouping = Grouping { keys, aggregates: vec![count, maximum] };
+            let input = Expression::Column(if rng.u8(..10) == 0 { LEVEL } else { MESSAGE });
+            let stages = vec![Stage::Extract { input, pattern, outputs }];
+            matching_count += usize::from(check_groups((&segments, &rows), stages, grouping, slots) > 1);
+        }
+    }
+    assert!(matching_count > 100, "only {matching_count} patterns match a row");
 }

@@ -169,7 +169,7 @@ async fn limits_cannot_be_ignored(client: Client) {
         |processor| json!({"foreach": {"field": "list", "processor": processor, "ignore_failure": true}});
     for (processor, fragment) in [
         (
-            json!({"gsub": {"field": "a", "pattern": "(a|a)*b", "replacement": "", "ignore_failure": true}}),
+            json!({"gsub": {"field": "a", "pattern": "(a|a)*[bc]", "replacement": "", "ignore_failure": true}}),
             "steps",
         ),
         (repeat_for_list(repeat_for_list(json!({"trim": {"field": "a"}}))), "steps"),
@@ -183,7 +183,7 @@ async fn limits_cannot_be_ignored(client: Client) {
 }
 
 async fn charges_the_work_to_the_key(client: Client) {
-    put_pipeline(&client, "costly", json!([{"grok": {"field": "a", "patterns": ["(a|a)*b"]}}])).await;
+    put_pipeline(&client, "costly", json!([{"grok": {"field": "a", "patterns": ["(a|a)*[bc]"]}}])).await;
     let tenant = create_tenant(&client, "costly", "write", json!({"write_bytes_per_second": 5_000}))
         .await
         .with_node(1);
