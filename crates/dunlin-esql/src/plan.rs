@@ -174,7 +174,15 @@ impl Planner<'_> {
         let (mut searches, mut request) = (Vec::new(), self.base_request.clone());
         // A bucket counts a row as often as its `_doc_count` says.
         let has_weights = self.schemas.iter().any(|schema| describe_column(schema, "_doc_count").is_some());
-        if !has_weights && let Some(mut plan) = BucketPlan::lower_grouping(&scan, grouping, &mut request) {
+        // A metric reads the booleans and dates among an undeclared field's numbers, which are null in its column.
+        let mut operands =
+            grouping.aggregates.iter().filter_map(|aggregate| self.query.fields.get(&aggregate.input?));
+        let has_mixed_operand =
+            operands.any(|field| field.description.may_have_other_types && field.input.data_type.is_number());
+        if !has_weights
+            && !has_mixed_operand
+            && let Some(mut plan) = BucketPlan::lower_grouping(&scan, grouping, &mut request)
+        {
             if grouping.keys.iter().all(|key| {
                 self.query.fields.get(&key.0).is_some_and(|field| !field.description.may_have_other_types)
             }) {
