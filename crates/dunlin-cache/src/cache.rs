@@ -7,8 +7,8 @@ use bytes::Bytes;
 use dunlin_core::{ChunkRange, Environment, HashSet, SegmentId, ShardId};
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{OptionsBuilder, Weighter};
+use quick_cache::sync::Cache;
+use quick_cache::{Lifecycle, OptionsBuilder, Weighter};
 
 use crate::disk_tier::DiskTier;
 use crate::metrics::Metrics;
@@ -34,11 +34,32 @@ pub struct CacheConfig {
 }
 
 #[derive(Clone)]
+struct CachedChunk {
+    bytes: Bytes,
+    /// Whether its eviction inserts it in the disk tier.
+    is_written_back: bool,
+}
+
+#[derive(Clone)]
 struct ChunkWeighter;
 
-impl Weighter<ChunkKey, Bytes> for ChunkWeighter {
-    fn weight(&self, _: &ChunkKey, bytes: &Bytes) -> u64 {
-        bytes.len() as u64 + ENTRY_OVERHEAD_BYTES
+impl Weighter<ChunkKey, CachedChunk> for ChunkWeighter {
+    fn weight(&self, _: &ChunkKey, chunk: &CachedChunk) -> u64 {
+        chunk.bytes.len() as u64 + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+/// It runs under a lock of the memory tier, which the disk tier never takes.
+#[derive(Clone)]
+struct WriteBack(Option<Arc<DiskTier>>);
+
+impl Lifecycle<ChunkKey, CachedChunk> for WriteBack {
+    type RequestState = ();
+
+    fn on_evict(&self, (): &mut (), (segment, range): ChunkKey, chunk: CachedChunk) {
+        if let Some(disk) = self.0.as_ref().filter(|_| chunk.is_written_back) {
+            disk.insert_entry(segment, range.offset, chunk.bytes);
+        }
     }
 }
 
@@ -48,7 +69,7 @@ pub struct ByteCache(Arc<Inner>);
 
 struct Inner {
     environment: Environment,
-    memory: Cache<ChunkKey, Bytes, ChunkWeighter, FixedState>,
+    memory: Cache<ChunkKey, CachedChunk, ChunkWeighter, FixedState, WriteBack>,
     memory_capacity: u64,
     disk: Option<Arc<DiskTier>>,
     removed_segments: Mutex<HashSet<SegmentId>>,
@@ -63,8 +84,6 @@ impl ByteCache {
         let shard_count = 1 << (config.memory_bytes / MIN_SHARD_BYTES).clamp(1, 16).ilog2();
         let options = OptionsBuilder::new().shards(shard_count).weight_capacity(config.memory_bytes).build();
         let options = options.expect("weight_capacity is set");
-        let memory =
-            Cache::with_options(options, ChunkWeighter, FixedState::default(), DefaultLifecycle::default());
         let queue_capacity = (config.memory_bytes / 4).max(MIN_QUEUE_BYTES);
         let disk = disk.filter(|_| config.disk_bytes > 0).map(|disk| {
             Arc::new(DiskTier::new(
@@ -75,6 +94,8 @@ impl ByteCache {
                 metrics.clone(),
             ))
         });
+        let memory =
+            Cache::with_options(options, ChunkWeighter, FixedState::default(), WriteBack(disk.clone()));
         Self(Arc::new(Inner {
             environment,
             memory,
@@ -88,7 +109,7 @@ impl ByteCache {
     /// Finds an entry of exactly `chunk` in the memory tier.
     #[inline]
     pub fn get_from_memory(&self, segment: SegmentId, chunk: ChunkRange) -> Option<Bytes> {
-        let bytes = self.0.memory.get(&(segment, chunk));
+        let bytes = self.0.memory.get(&(segment, chunk)).map(|chunk| chunk.bytes);
         let metrics = &self.0.metrics;
         if bytes.is_some() { &metrics.memory_hits } else { &metrics.memory_misses }.inc();
         bytes
@@ -122,13 +143,21 @@ impl ByteCache {
 
     /// Inserts one chunk in the memory tier only, and returns the cached copy.
     pub fn insert_in_memory(&self, segment: SegmentId, offset: u64, bytes: Bytes) -> Bytes {
-        let Ok(length) = u32::try_from(bytes.len()) else { return bytes };
-        if u64::from(length) > self.0.memory_capacity {
-            return bytes;
-        }
+        self.insert_chunk(segment, offset, CachedChunk { bytes, is_written_back: false })
+    }
+
+    /// As `insert_in_memory`, but the chunk moves to the disk tier when it is evicted. So a cache that has room in memory
+    /// writes nothing, and the tiers' capacities add up.
+    pub fn insert_with_write_back(&self, segment: SegmentId, offset: u64, bytes: Bytes) -> Bytes {
+        self.insert_chunk(segment, offset, CachedChunk { bytes, is_written_back: true })
+    }
+
+    fn insert_chunk(&self, segment: SegmentId, offset: u64, mut chunk: CachedChunk) -> Bytes {
+        let Ok(length) = u32::try_from(chunk.bytes.len()) else { return chunk.bytes };
         // `bytes` may be a slice of a larger buffer, which would stay allocated without being counted.
-        let bytes = Bytes::copy_from_slice(&bytes);
-        self.0.memory.insert((segment, ChunkRange { offset, length }), bytes.clone());
+        chunk.bytes = Bytes::copy_from_slice(&chunk.bytes);
+        let bytes = chunk.bytes.clone();
+        self.0.memory.insert((segment, ChunkRange { offset, length }), chunk);
         self.0.metrics.memory_bytes.set(self.0.memory.weight() as i64);
         bytes
     }
@@ -170,6 +199,10 @@ impl ByteCache {
                 inner.environment.sleep(PURGE_DELAY).await;
                 let segments = std::mem::take(&mut *inner.removed_segments.lock());
                 inner.memory.retain(|(segment, _), _| !segments.contains(segment));
+                // An eviction during the delay may have written some of their chunks back.
+                if let Some(disk) = &inner.disk {
+                    segments.iter().for_each(|segment| disk.remove_segment(*segment));
+                }
                 inner.metrics.memory_bytes.set(inner.memory.weight() as i64);
             });
         }

@@ -258,3 +258,24 @@ async fn inserts_that_wait_out_a_backlog_are_not_dropped() {
         assert!(cache.insert_on_disk(segment, 0, bytes.clone()), "segment {segment} was dropped");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn writes_a_chunk_back_only_when_memory_evicts_it() {
+    let disk = MemoryDisk::new();
+    let (environment, cache) = create_cache(MIB, 100 * MIB, disk.clone());
+    for number in 0..40 {
+        let segment = create_segment_id(number);
+        cache.insert_with_write_back(segment, 0, generate_bytes(segment, SMALL_CHUNK));
+        wait_for_writes(&environment, &cache).await;
+        assert!(number > 8 || disk.count_bytes() == 0);
+    }
+    cache.set_reserved_memory(MIB / 2);
+    for number in 0..40 {
+        let is_in_memory = cache.get_from_memory(create_segment_id(number), SMALL_CHUNK).is_some();
+        assert_ne!(is_on_disk(&cache, number).await, is_in_memory);
+    }
+    (0..40).for_each(|number| cache.remove_segment(create_segment_id(number)));
+    cache.set_reserved_memory(MIB);
+    environment.sleep(Duration::from_secs(2)).await;
+    assert_eq!(disk.count_bytes(), 0);
+}

@@ -152,8 +152,9 @@ pub struct ReplicaReport {
     pub loaded_units: Vec<UnitKey>,
     /// The measured CPU use of the sender's process in the same time.
     pub busy_cores: f32,
-    /// The capacity of the sender's chunk cache.
+    /// The capacities of the sender's chunk cache in memory and on disk.
     pub cache_bytes: u64,
+    pub disk_bytes: u64,
     /// Whether a unit's load has risen so much that the leader should plan at once.
     pub is_urgent: bool,
 }

@@ -47,8 +47,6 @@ pub(crate) struct HomeSegment {
 pub(crate) struct HomeLoad {
     /// When the latest load began.
     pub start_time: Option<MonotonicTime>,
-    /// Whether that load was for the disk tier.
-    pub is_for_disk: bool,
     /// Whether a load has ended, or the caches have no room for one.
     pub is_settled: bool,
     pub chunks: Vec<ChunkRange>,

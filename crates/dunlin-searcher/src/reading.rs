@@ -399,6 +399,7 @@ impl SegmentReads {
         let is_recent = jobs.iter().all(|job| job.source.is_recent);
         let kib = (byte_count >> 10).min(self.max_pinned_kib as u64) as u32;
         let class = if is_recent { 1 + usize::from(byte_count <= MAX_SMALL_ROUND_BYTES) } else { 0 };
+        let _awaited = is_recent.then(|| self.loader.register_awaited_bytes(byte_count));
         let permit = self.pinned_kib[class].acquire_many(kib).await.ok();
         let (failed_prefixes, mut reads) = (ticket.get_failed_prefixes(), Vec::new());
         for job in &*jobs {

@@ -26,7 +26,6 @@ const TRANSFERRED_BYTES_PER_CPU_SECOND: f64 = 70e6;
 const CACHE_SHARE_DIVISOR: u64 = 2;
 /// Searches on both nodes wait behind at most one such batch.
 const SURGE_BATCH_BYTES: u64 = 2 << 20;
-const HOME_MEMORY_DIVISOR: u64 = 2;
 const STANDBY_LOAD_INTERVAL: Duration = Duration::from_secs(4);
 /// A smaller recent segment is soon merged away, so a standby does not load it.
 const MIN_STANDBY_SEGMENT_BYTES: u64 = 1 << 20;
@@ -82,10 +81,7 @@ impl LocalReplicas {
             // New replicas cause transfers, which must not count as a load that calls for more.
             let transfer_time = Duration::from_secs_f64(byte_count as f64 / TRANSFERRED_BYTES_PER_CPU_SECOND);
             let mut loads = load_meter.take_loads(duration, cpu_time);
-            // With a disk tier, only the more searched part of a home's bytes needs memory.
-            let divisor = if reads.loader.cache.get_disk_capacity() > 0 { HOME_MEMORY_DIVISOR } else { 1 };
-            let home_units = self.node.demands.measure_units().into_iter();
-            let home_units = home_units.map(|(unit, byte_count)| (unit, byte_count / divisor));
+            let home_units = self.node.demands.measure_units();
             for (unit, byte_count) in reads.working_set.measure_units(now).into_iter().chain(home_units) {
                 let load = loads.entry(unit).or_default();
                 load.working_set_bytes = load.working_set_bytes.max(byte_count);
@@ -95,6 +91,7 @@ impl LocalReplicas {
                 loaded_units: self.loaded_units.lock().iter().copied().collect(),
                 busy_cores: cpu_time.saturating_sub(transfer_time).div_duration_f32(duration),
                 cache_bytes: reads.loader.cache.get_memory_capacity(),
+                disk_bytes: reads.loader.cache.get_disk_capacity(),
                 is_urgent,
             };
             peers.membership.report_replicas(report).await;
@@ -162,13 +159,19 @@ impl LocalReplicas {
     async fn load_unit(self: Arc<Self>, unit: UnitKey) {
         let (loader, reads) = (&self.node.reads.loader, self.list_missing_reads(unit).await);
         let topology = self.node.peers.topology.get_topology();
+        let awaited =
+            loader.register_awaited_bytes(reads.iter().map(|read| u64::from(read.chunk.length)).sum());
         if topology.list_replicas(unit, |state| state == ReplicaState::Draining).count() > 0 {
             let take_over_home = async {
                 if let Some(sibling) = self.select_sibling(unit) {
                     self.node.take_over_home_segments(unit, &sibling).await;
                 }
             };
-            futures::join!(loader.load_paced(&reads, FillCause::MovedReplica), take_over_home);
+            let load_working_set = async {
+                loader.load_paced(&reads, FillCause::MovedReplica).await;
+                drop(awaited);
+            };
+            futures::join!(load_working_set, take_over_home);
         } else {
             for batch in split_reads(&reads, SURGE_BATCH_BYTES) {
                 loader.load_chunks(batch, FillCause::NewReplica).await;

@@ -42,7 +42,7 @@ const MIN_SEARCH_COUNT: u32 = 2;
 const MIN_AGED_SEGMENT_AGE: Timestamp = 25 * MINUTE;
 /// The older a segment is, the likelier a miss waits for the store. Its demand counts double for each such age.
 const DEMAND_DOUBLING_AGE: Timestamp = 8 * MINUTE;
-/// The chunks of an aged segment count as used at this interval, since searches read most of them rarely.
+/// Without a disk tier, the chunks of an aged segment count as used at this interval, since searches read most of them rarely.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(4);
 /// A loaded segment keeps its share of the cache unless another has this many times its demand.
 const LOADED_DEMAND_FACTOR: f32 = 4.0;
@@ -267,11 +267,9 @@ impl SearcherNode {
             let (has_room, load) = (!is_for_disk || take_bytes(&mut disk_bytes), &mut segment.load);
             if !has_room {
                 load.is_settled = true;
-            } else if load.start_time.is_none_or(|time| segment.demand.update_time - time >= DEMAND_WINDOW)
-                || is_for_disk && !load.is_for_disk
-            {
+            } else if load.start_time.is_none_or(|time| segment.demand.update_time - time >= DEMAND_WINDOW) {
                 due_segments.push(DueSegment { task: segment.task.clone(), is_for_disk });
-            } else if !is_for_disk
+            } else if cache.get_disk_capacity() == 0
                 && now - load.renewal_time >= RENEWAL_INTERVAL
                 && is_aged(&segment.task, wall_time)
             {
@@ -310,7 +308,6 @@ impl SearcherNode {
                 let (id, pending_kib) = (due.task.entry.summary.id, &pending_kib);
                 if let Some(segment) = self.demands.home.lock().get_mut(&id) {
                     segment.load.start_time = Some(self.environment.get_monotonic_time());
-                    segment.load.is_for_disk = due.is_for_disk;
                 }
                 loads.push(async move {
                     let chunks = self.warm_segment(due, pending_kib).await.unwrap_or_default();
@@ -334,8 +331,9 @@ impl SearcherNode {
         };
         let wait_for_capacity = async || {
             while self.scheduler.get_queue_delay() > MAX_QUEUE_DELAY
+                || loader.has_awaited_backlog()
                 || loader.is_store_saturated(&source)
-                || is_for_disk && loader.cache.is_disk_backlogged()
+                || loader.cache.is_disk_backlogged()
             {
                 self.environment.sleep(self.environment.apply_jitter(MIN_BATCH_DURATION)).await;
             }
@@ -347,7 +345,7 @@ impl SearcherNode {
         let reads: Vec<_> = (chunks.iter().copied())
             .filter(|chunk| {
                 !loader.cache.is_on_disk(summary.id, *chunk)
-                    && (is_for_disk || loader.cache.get_from_memory(summary.id, *chunk).is_none())
+                    && loader.cache.get_from_memory(summary.id, *chunk).is_none()
             })
             .map(|chunk| ChunkRead { store_access, ..ChunkRead::new(source, chunk) })
             .collect();

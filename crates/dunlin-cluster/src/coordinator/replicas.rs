@@ -48,9 +48,13 @@ const MAX_WARM_COUNT: f32 = 4.0;
 const STANDBY_CACHE_SHARE: f32 = 0.08;
 /// A newer unit gets no standby: in a cold tier its own load is urgent, and its working set is not known yet.
 const MIN_STANDBY_UNIT_AGE: Duration = Duration::from_secs(30);
-/// Replicas are dropped once this many times the load has needed fewer for `SHRINK_DELAY`.
+/// Replicas are dropped once this many times the load has needed fewer for `MIN_SHRINK_DELAY`.
 const SHRINK_MARGIN: f32 = 1.3;
-const SHRINK_DELAY: Duration = Duration::from_secs(10);
+const MIN_SHRINK_DELAY: Duration = Duration::from_secs(10);
+/// The delay of a unit that has needed a dropped replica again within this time. Its load comes in bursts, and each would
+/// copy its bytes.
+const MAX_SHRINK_DELAY: Duration = Duration::from_secs(120);
+const MAX_FORMER_NODE_COUNT: usize = 6;
 /// A `Loading` replica serves after this time even if it has not reported that it is loaded.
 const LOADING_TIMEOUT: Duration = Duration::from_secs(12);
 /// The same while the unit needs over `SATURATED_SHARE` of each serving searcher: a queue is worse than cache misses.
@@ -77,6 +81,11 @@ struct UnitHistory {
     fully_used_time: MonotonicTime,
     /// When its current `Loading` replicas were first added.
     loading_time: MonotonicTime,
+    /// When it last made a serving replica a standby, unless it has grown since.
+    shrink_time: Option<MonotonicTime>,
+    shrink_delay: Duration,
+    /// The searchers that have served it, in the order of their joins.
+    former_nodes: Vec<NodeId>,
     is_large: bool,
     origin_zone: Option<ZoneId>,
 }
@@ -89,9 +98,23 @@ impl UnitHistory {
             request_time: now,
             fully_used_time: now,
             loading_time: now,
+            shrink_time: None,
+            shrink_delay: MIN_SHRINK_DELAY,
+            former_nodes: Vec::new(),
             is_large: false,
             origin_zone: None,
         }
+    }
+
+    /// Keeps the oldest searchers, to which scale-in returns the unit.
+    fn record_former_nodes(&mut self, replicas: &[Replica], capacity: &Capacity) {
+        let nodes = &mut self.former_nodes;
+        nodes
+            .extend(replicas.iter().filter(|replica| replica.state.is_serving()).map(|replica| replica.node));
+        nodes.retain(|node| capacity.is_available(*node));
+        nodes.sort_unstable_by_key(|node| (capacity.get_join_number(*node), *node));
+        nodes.dedup();
+        nodes.truncate(MAX_FORMER_NODE_COUNT);
     }
 
     fn compute_demand(&self, replica_count: usize) -> Demand {
@@ -164,7 +187,6 @@ impl ReplicaPlanner {
         }
         (self.plan_time, self.is_plan_urgent) = (now, false);
         self.reports.retain(|node, (_, time)| members.contains_key(node) && now - *time < REPORT_LIFETIME);
-        let cache_bytes = self.reports.values().map(|(report, _)| report.cache_bytes).min();
         let busy_cores = self.histories.values().map(|history| history.load.busy_cores).sum();
         let is_draining =
             |member: &&Arc<Member>| member.role == Role::Searcher && member.status == MemberStatus::Draining;
@@ -172,8 +194,7 @@ impl ReplicaPlanner {
             members.values().find(is_draining).map(|member| (member.join_time, now + SCALE_IN_SETTLING_TIME));
         self.last_drain = drain.or(self.last_drain.filter(|(_, settled_time)| now < *settled_time));
         let drained_join_time = self.last_drain.map(|(join_time, _)| join_time);
-        let mut capacity =
-            Capacity::new(members, busy_cores, cache_bytes.unwrap_or(u64::MAX), drained_join_time);
+        let mut capacity = Capacity::new(members, busy_cores, &self.reports, drained_join_time);
         let mut units = table.units.clone();
         self.update_histories(&mut units, &capacity, elapsed, now);
         units
@@ -212,6 +233,7 @@ impl ReplicaPlanner {
             advance_states(&mut replicas, history, &capacity, is_loaded, now);
             charge_replicas(&mut capacity, history, &replicas, 1.0);
             if replicas[..] != listed[..] {
+                history.record_former_nodes(listed, &capacity);
                 let [old_count, new_count] =
                     [&listed[..], &replicas[..]].map(|replicas| list_active_nodes(replicas).count());
                 if old_count != new_count && old_count.max(new_count) > 2 {
@@ -328,6 +350,12 @@ fn resize_unit(
     let (count, demand) = (list_active_nodes(replicas).count(), history.compute_demand(min_count));
     let loads_per_source =
         (MAX_SENT_BYTES_PER_CORE * capacity.get_mean_core_count() / demand.bytes.max(1.0)).max(1.0);
+    if count < min_count
+        && let Some(time) = history.shrink_time.take()
+    {
+        history.shrink_delay =
+            if now - time < MAX_SHRINK_DELAY { MAX_SHRINK_DELAY } else { MIN_SHRINK_DELAY };
+    }
     for _ in count..min_count {
         let source_count = replicas.iter().filter(|replica| replica.state.is_serving()).count().max(1);
         if let Some(standby) = replicas
@@ -337,14 +365,15 @@ fn resize_unit(
             standby.state = Serving;
         } else if count_replicas(replicas, Loading) < (source_count as f32 * loads_per_source) as usize {
             replicas.retain(|replica| replica.state != Standby);
-            let node =
-                capacity.choose_searcher(replicas, demand, choose_zone(replicas, Loading, history, capacity));
+            let zone = choose_zone(replicas, Loading, history, capacity);
+            let node = capacity.choose_searcher(replicas, &history.former_nodes, demand, zone);
             replicas.extend(node.map(|node| Replica { node, state: Loading }));
         }
     }
     if count <= max_count || count_replicas(replicas, Loading) > 0 {
         history.fully_used_time = now;
-    } else if now - history.fully_used_time >= SHRINK_DELAY {
+    } else if now - history.fully_used_time >= history.shrink_delay {
+        history.shrink_time = Some(now);
         // Scale-in stops the newest searchers first.
         let is_remote =
             |node| max_count <= zones::MAX_ORIGIN_COUNT && capacity.get_zone(node) != history.origin_zone;
@@ -374,7 +403,8 @@ fn resize_standbys(
     {
         for _ in replicas.len()..warm_count as usize {
             let zone = choose_zone(replicas, Standby, history, capacity);
-            let node = capacity.choose_searcher(replicas, history.compute_demand(warm_count as usize), zone);
+            let demand = history.compute_demand(warm_count as usize);
+            let node = capacity.choose_searcher(replicas, &history.former_nodes, demand, zone);
             replicas.extend(node.map(|node| Replica { node, state: Standby }));
         }
     }

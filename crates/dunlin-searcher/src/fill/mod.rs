@@ -12,6 +12,7 @@ mod tree;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -185,6 +186,8 @@ pub(crate) struct ChunkLoader {
     /// Each has one permit, so that paced loads take turns.
     pacer: Semaphore,
     fetch_pacer: Semaphore,
+    /// The recent bytes that searches and new replicas wait for.
+    awaited_bytes: AtomicU64,
     /// The time at which the hedge budget is full again.
     hedge_refill_time: Mutex<MonotonicTime>,
     pub metrics: FillMetrics,
@@ -228,6 +231,7 @@ impl ChunkLoader {
             loads: Mutex::default(),
             pacer: Semaphore::new(1),
             fetch_pacer: Semaphore::new(1),
+            awaited_bytes: AtomicU64::new(0),
             hedge_refill_time: Mutex::default(),
             metrics,
         })
@@ -351,19 +355,23 @@ impl ChunkLoader {
         senders.into_iter().flatten().for_each(|sender| drop(sender.send(result.clone())));
     }
 
+    fn insert_in_cache(&self, ChunkRead { source, chunk, .. }: &ChunkRead, bytes: Bytes) -> Bytes {
+        match source.location {
+            // It is merged away within seconds, and its owner has it until then.
+            SegmentLocation::Fresh => self.cache.insert_in_memory(source.segment, chunk.offset, bytes),
+            _ => self.cache.insert_with_write_back(source.segment, chunk.offset, bytes),
+        }
+    }
+
     /// Completes `load` if `bytes` are its chunk.
     fn accept_bytes(&self, load: &ChunkRead, bytes: Bytes) -> Result<()> {
         self.verify_bytes(load, &bytes)?;
         self.metrics.transferred_bytes.inc_by(bytes.len() as u64);
-        let bytes = self.cache.insert_in_memory(load.source.segment, load.chunk.offset, bytes);
+        let bytes = self.insert_in_cache(load, bytes);
         // A full cache evicts a chunk without a hit once 3% of its capacity has been inserted after it. That protects
         // it from scans of old data, but a recent chunk's next search may be a minute away.
         if load.source.is_recent && load.store_access != StoreAccess::Preferred {
             self.cache.get_from_memory(load.source.segment, load.chunk);
-        }
-        // A fresh segment is merged away within seconds, and its owner has it until then.
-        if load.source.location != SegmentLocation::Fresh && load.store_access != StoreAccess::Preferred {
-            self.cache.insert_on_disk(load.source.segment, load.chunk.offset, bytes.clone());
         }
         self.complete_load(load, Ok(bytes));
         Ok(())
@@ -378,16 +386,23 @@ impl ChunkLoader {
         };
         let load_from_disk = async |load: ChunkRead| {
             let Some(bytes) = self.read_from_disk(&load).await else { return Some(load) };
-            let bytes = self.cache.insert_in_memory(load.source.segment, load.chunk.offset, bytes);
-            self.complete_load(&load, Ok(bytes));
+            self.complete_load(&load, Ok(self.insert_in_cache(&load, bytes)));
             None
         };
-        let loads: Vec<_> =
-            join_all(loads.into_iter().map(load_from_disk)).await.into_iter().flatten().collect();
+        let (disk_loads, remote_loads): (Vec<_>, Vec<_>) =
+            loads.into_iter().partition(|load| self.cache.is_on_disk(load.source.segment, load.chunk));
         let window = Semaphore::new(sources::WINDOW_BYTES);
+        let run_disk_loads = async {
+            let missed_loads = join_all(disk_loads.into_iter().map(load_from_disk)).await;
+            self.run_remote_loads(sources, missed_loads.into_iter().flatten().collect(), &window).await;
+        };
+        futures::join!(self.run_remote_loads(sources, remote_loads, &window), run_disk_loads);
+    }
+
+    async fn run_remote_loads(&self, sources: &[Source], loads: Vec<ChunkRead>, window: &Semaphore) {
         let failed_loads = tokio::select! {
             biased;
-            failed_loads = self.load_from_sources(sources, loads.clone(), &window) => failed_loads,
+            failed_loads = self.load_from_sources(sources, loads.clone(), window) => failed_loads,
             () = self.remove_abandoned_loads(&loads) => return,
         };
         for (load, error) in failed_loads {

@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use dunlin_core::{NodeId, Timestamp};
+use dunlin_core::{MonotonicTime, NodeId, Timestamp};
 
-use crate::{Member, Replica, Role, ZoneId};
+use crate::{Member, Replica, ReplicaReport, Role, ZoneId};
 
 /// A unit gets a replica for each such share of a searcher that it uses, or for half of the tier's mean utilization.
 const MIN_SHARE_PER_REPLICA: f32 = 0.2;
@@ -35,6 +35,8 @@ const MAX_DRAIN_PENALTY: f32 = 1.0;
 const MIN_JOIN_SPAN: u64 = 30_000_000_000;
 /// A searcher outside the preferred zone counts as having this much more pressure.
 const ZONE_PENALTY: f32 = 0.6;
+/// A searcher that has served the unit before counts as having this much less, since its caches may still hold the unit.
+const FORMER_REPLICA_BONUS: f32 = 0.5;
 
 /// What one replica needs of its searcher.
 #[derive(Clone, Copy, Default)]
@@ -45,6 +47,8 @@ pub(super) struct Demand {
 
 struct SearcherLoad {
     core_count: f32,
+    memory_bytes: f32,
+    disk_bytes: f32,
     join_number: u64,
     zone: Option<ZoneId>,
     /// From 0 to `MAX_DRAIN_PENALTY`.
@@ -62,16 +66,19 @@ pub(super) struct Capacity {
     pub zones: BTreeSet<ZoneId>,
     mean_core_count: f32,
     mean_utilization: f32,
-    memory_limit_bytes: f32,
+    /// As a share of each searcher's memory cache.
+    memory_limit: f32,
+    /// The smallest memory cache.
     cache_bytes: f32,
+    is_scaling_in: bool,
 }
 
 impl Capacity {
-    /// `busy_cores` is the load of all units, and `cache_bytes` the capacity of one searcher.
+    /// `busy_cores` is the load of all units, and a searcher without a report has the smallest caches of `reports`.
     pub fn new(
         members: &BTreeMap<NodeId, Arc<Member>>,
         busy_cores: f32,
-        cache_bytes: u64,
+        reports: &BTreeMap<NodeId, (ReplicaReport, MonotonicTime)>,
         drained_join_time: Option<Timestamp>,
     ) -> Self {
         let available =
@@ -79,7 +86,14 @@ impl Capacity {
         let get_distance = |member: &Member| drained_join_time.map(|time| member.join_time.abs_diff(time));
         let join_span =
             available.clone().filter_map(|member| get_distance(member)).fold(MIN_JOIN_SPAN, u64::max);
+        let get_capacities =
+            |(report, _): &(ReplicaReport, _)| (report.cache_bytes.max(1), report.disk_bytes);
+        let min_capacities = reports.values().map(get_capacities).min().unwrap_or((u64::MAX, 0));
+        let find_capacities =
+            |member: &Member| reports.get(&member.id).map_or(min_capacities, get_capacities);
         let create_load = |member: &Member| SearcherLoad {
+            memory_bytes: find_capacities(member).0 as f32,
+            disk_bytes: find_capacities(member).1 as f32,
             core_count: f32::from(member.core_count.max(1)),
             join_number: member.join_number,
             zone: member.zone.compute_id(),
@@ -94,8 +108,9 @@ impl Capacity {
         Self {
             mean_core_count: core_count / searchers.len().max(1) as f32,
             mean_utilization: busy_cores / core_count,
-            memory_limit_bytes: MIN_MEMORY_LIMIT * cache_bytes.max(1) as f32,
-            cache_bytes: cache_bytes as f32,
+            memory_limit: MIN_MEMORY_LIMIT,
+            cache_bytes: min_capacities.0 as f32,
+            is_scaling_in: drained_join_time.is_some(),
             zones: searchers.values().filter_map(|searcher| searcher.zone).collect(),
             searchers,
         }
@@ -104,12 +119,12 @@ impl Capacity {
     /// Call it once the demand of every replica has been added.
     pub fn update_memory_limit(&mut self) {
         let total_bytes: f32 = self.searchers.values().map(|searcher| searcher.demand.bytes).sum();
-        let mean_bytes = total_bytes / self.searchers.len().max(1) as f32;
-        self.memory_limit_bytes = self.memory_limit_bytes.max(IMBALANCE_FACTOR * mean_bytes);
+        self.memory_limit =
+            MIN_MEMORY_LIMIT.max(IMBALANCE_FACTOR * total_bytes / self.sum_cache_bytes().max(1.0));
     }
 
     pub fn sum_cache_bytes(&self) -> f32 {
-        self.cache_bytes * self.searchers.len() as f32
+        self.searchers.values().map(|searcher| searcher.memory_bytes).sum()
     }
 
     pub fn may_drain_next(&self, node: NodeId) -> bool {
@@ -165,35 +180,57 @@ impl Capacity {
         }
     }
 
-    /// The CPU load and the working set, as multiples of their limits.
-    fn list_pressures(&self, searcher: &SearcherLoad, added: Demand) -> [f32; 2] {
+    fn compute_limits(&self, searcher: &SearcherLoad) -> Demand {
         let min_limit =
             (IDLE_IMBALANCE_FACTOR * self.mean_utilization).clamp(MIN_CPU_LIMIT / 2.0, MIN_CPU_LIMIT);
-        let cpu_limit = min_limit.max(IMBALANCE_FACTOR * self.mean_utilization) * searcher.core_count;
+        Demand {
+            busy_cores: min_limit.max(IMBALANCE_FACTOR * self.mean_utilization) * searcher.core_count,
+            bytes: self.memory_limit * searcher.memory_bytes,
+        }
+    }
+
+    /// The CPU load and the working set, as multiples of their limits.
+    fn list_pressures(&self, searcher: &SearcherLoad, added: Demand) -> [f32; 2] {
+        let limits = self.compute_limits(searcher);
         [
-            (searcher.demand.busy_cores + added.busy_cores) / cpu_limit,
-            (searcher.demand.bytes + added.bytes) / self.memory_limit_bytes,
+            (searcher.demand.busy_cores + added.busy_cores) / limits.busy_cores,
+            (searcher.demand.bytes + added.bytes) / limits.bytes,
         ]
+    }
+
+    /// Both pressures count, so that a standby avoids a busy searcher. In scale-in the remaining searchers must take more
+    /// than their share, or each unit would move several times. So there both cache tiers count in full, and each pressure
+    /// only as far as `demand` adds to it.
+    fn compute_score(&self, searcher: &SearcherLoad, demand: Demand) -> f32 {
+        let ([cpu_pressure, memory_pressure], limits) =
+            (self.list_pressures(searcher, demand), self.compute_limits(searcher));
+        if !self.is_scaling_in {
+            return cpu_pressure.hypot(memory_pressure);
+        }
+        let cache_pressure = (searcher.demand.bytes + demand.bytes)
+            / limits.bytes.max(searcher.memory_bytes + searcher.disk_bytes);
+        let added_cpu = demand.busy_cores / limits.busy_cores;
+        let cpu_weight = added_cpu / (added_cpu + demand.bytes / limits.bytes).max(f32::MIN_POSITIVE);
+        cpu_weight * cpu_pressure + (1.0 - cpu_weight) * cache_pressure + searcher.penalty
     }
 
     fn compute_pressure(&self, searcher: &SearcherLoad, added: Demand) -> f32 {
         self.list_pressures(searcher, added).into_iter().fold(0.0, f32::max)
     }
 
-    /// The searcher outside `replicas` that has the lowest pressures with `demand` added. Both count, so that a
-    /// standby avoids a busy searcher.
+    /// The searcher outside `replicas` that has the lowest pressures with `demand` added.
     pub fn choose_searcher(
         &self,
         replicas: &[Replica],
+        former_nodes: &[NodeId],
         demand: Demand,
         preferred_zone: Option<ZoneId>,
     ) -> Option<NodeId> {
         let mut best = None;
         for (node, searcher) in &self.searchers {
             let zone_penalty = if searcher.zone == preferred_zone { 0.0 } else { ZONE_PENALTY };
-            let score = self.list_pressures(searcher, demand).into_iter().fold(0.0, f32::hypot)
-                + searcher.penalty
-                + zone_penalty;
+            let bonus = if former_nodes.contains(node) { FORMER_REPLICA_BONUS } else { 0.0 };
+            let score = self.compute_score(searcher, demand) + zone_penalty - bonus;
             if best.is_none_or(|(best_score, _)| score < best_score)
                 && replicas.iter().all(|replica| replica.node != *node)
             {
@@ -208,7 +245,7 @@ impl Capacity {
         let searcher = self.searchers.get(&source)?;
         if searcher.moved_bytes.is_some_and(|byte_count| {
             byte_count + demand.bytes > MAX_MOVED_BYTES_PER_CORE * searcher.core_count
-                || searcher.demand.bytes + demand.bytes <= self.memory_limit_bytes
+                || searcher.demand.bytes + demand.bytes <= self.compute_limits(searcher).bytes
         }) {
             return None;
         }
@@ -220,11 +257,11 @@ impl Capacity {
         }
         // A move into a full cache would only evict other units.
         let is_suitable = |target: &NodeId| {
-            self.searchers[target].demand.bytes + demand.bytes <= self.cache_bytes
-                && self.compute_pressure(&self.searchers[target], demand)
-                    <= MAX_TARGET_PRESSURE_RATIO * pressure
+            let target = &self.searchers[target];
+            target.demand.bytes + demand.bytes <= target.memory_bytes + target.disk_bytes
+                && self.compute_pressure(target, demand) <= MAX_TARGET_PRESSURE_RATIO * pressure
         };
-        let choose_target = |zone| self.choose_searcher(replicas, demand, zone).filter(is_suitable);
+        let choose_target = |zone| self.choose_searcher(replicas, &[], demand, zone).filter(is_suitable);
         let target =
             choose_target(searcher.zone).or_else(|| searcher.zone.and_then(|_| choose_target(None)))?;
         *self.searchers.get_mut(&source)?.moved_bytes.get_or_insert(0.0) += demand.bytes;

@@ -16,6 +16,8 @@ struct Tier {
     /// By unit number.
     busy_cores: Vec<f32>,
     working_set_bytes: u64,
+    /// The cache capacity of the first 4 searchers beyond the 1 GB that all have.
+    extra_cache_bytes: u64,
     is_loading_stalled: bool,
     seconds: u32,
 }
@@ -67,7 +69,8 @@ impl Tier {
             self.seconds += 1;
             let now = MonotonicTime::default() + Duration::from_secs(self.seconds.into());
             for &node in self.members.keys() {
-                let mut report = ReplicaReport { cache_bytes: 1_000_000_000, ..ReplicaReport::default() };
+                let cache_bytes = 1_000_000_000 + if node.0 < 4 { self.extra_cache_bytes } else { 0 };
+                let mut report = ReplicaReport { cache_bytes, ..ReplicaReport::default() };
                 for (unit, busy_cores) in (0..).zip(&self.busy_cores) {
                     let nodes = self.list_serving_nodes(unit);
                     let (busy_cores, working_set_bytes) =
@@ -195,6 +198,35 @@ fn scale_in_moves_each_unit_once() {
             assert!(matches!(tier.list_serving_nodes(unit)[..], [node] if node < 4 || node == *initial_node));
         }
     }
+}
+
+#[test]
+fn searchers_keep_bytes_by_their_own_capacity_and_take_their_units_back() {
+    let mut tier = Tier::start(vec![0.001; 80]);
+    (tier.working_set_bytes, tier.extra_cache_bytes) = (130_000_000, 2_000_000_000);
+    let table = tier.table.clone();
+    tier.add_searchers(12);
+    tier.run_seconds(60);
+    assert_eq!(tier.table.count_replicas(NodeId(0)), 16);
+    for number in (4..16).rev() {
+        tier.get_member(number).status = MemberStatus::Draining;
+        tier.run_seconds(2);
+    }
+    assert_eq!(tier.table, table);
+}
+
+#[test]
+fn unit_with_recurring_bursts_keeps_its_replicas() {
+    let mut tier = Tier::start(vec![0.01]);
+    tier.add_searchers(26);
+    let mut run_burst = |idle_seconds| {
+        tier.busy_cores[0] = 0.7;
+        tier.run_seconds(3);
+        tier.busy_cores[0] = 0.01;
+        tier.run_seconds(idle_seconds);
+        tier.list_serving_nodes(0).len()
+    };
+    assert_eq!([30, 30, 30, 150].map(&mut run_burst), [1, 4, 4, 1]);
 }
 
 #[test]

@@ -103,7 +103,9 @@ pub(super) fn move_replica_to_origin(
         replicas.iter().position(|replica| replica.state == Standby && is_suitable(&replica.node))
     {
         replicas[index].state = Loading;
-    } else if let Some(node) = capacity.choose_searcher(replicas, demand, Some(origin)).filter(is_suitable) {
+    } else if let Some(node) =
+        capacity.choose_searcher(replicas, &[], demand, Some(origin)).filter(is_suitable)
+    {
         replicas.push(Replica { node, state: Loading });
     } else {
         return false;
