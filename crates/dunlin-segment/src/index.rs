@@ -96,6 +96,14 @@ impl SegmentIndexes {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Whether the index of the values of `column` is being built, or has proved to be too large.
+    pub fn refuses_values(&self, column: ColumnId) -> bool {
+        let (keys, slots) = &*self.lock_slots();
+        keys.iter()
+            .zip(slots)
+            .any(|entry| matches!(entry, (IndexKey::Values(id), Slot::Unavailable) if *id == column))
+    }
+
     /// Whether `column` has an index, which proves that no row has several values in it.
     pub fn has_single_values(&self, column: ColumnId) -> bool {
         let (keys, slots) = &*self.lock_slots();
@@ -275,12 +283,16 @@ impl IndexReader<'_> {
         self.find_index(IndexKey::LetterPairs, |_| LetterPairs::build(segment, chunks))
     }
 
-    /// The rows that have `value` in `column`, which has its type and may have any number of distinct values.
+    /// The rows that have `value` in `column`, which has its type and may have any number of distinct values. `None` if
+    /// a scan is cheaper.
     pub fn select_exact(&self, column: ColumnInfo, value: ExactValue) -> Result<Option<RowFilter>> {
         let build = |_| HashedPostings::build(self, column);
         let Some(postings) = self.find_index(IndexKey::HashedPostings(column.id), build)? else {
             return Ok(None);
         };
+        if postings.is_frequent(value) && !self.access.builds_eagerly {
+            return Ok(None);
+        }
         let rows = crate::MissingChunks::default().record(postings.find_rows(self, column, value))?;
         Ok(rows.map(RowFilter::from_rows))
     }

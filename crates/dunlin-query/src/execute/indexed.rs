@@ -162,7 +162,9 @@ impl FilterResolver<'_> {
     fn resolve_leaf(&self, leaf: &Leaf, column: ColumnInfo) -> Result<Option<RowFilter>> {
         let (reader, conversion) = (self.reader, leaf.get_conversion());
         Ok(match (leaf, column.value_type) {
-            (Leaf::Keyword { text, .. }, ValueType::String) if self.has_many_values(column) => {
+            (Leaf::Keyword { text, .. }, ValueType::String)
+                if self.has_many_values(column) || reader.access.indexes.refuses_values(column.id) =>
+            {
                 reader.select_exact(column, ExactValue::String(text))?
             }
             (Leaf::Keyword { text, .. }, ValueType::String) => {

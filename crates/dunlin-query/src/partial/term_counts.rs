@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use unsorted::UnsortedTerms;
 
 use super::{PartialAggregation, PartialBucket, PartialStats, TermOrder, select_terms};
-use crate::{BucketKey, Value};
+use crate::{BucketKey, SortOrder, Value};
 
 /// Terms are copied in blocks of this many bytes, which avoids calls and branches on their length.
 const BLOCK_BYTES: usize = 16;
@@ -338,6 +338,14 @@ impl TermCounts {
             let entries = selected.into_iter().filter_map(|(index, _)| run.get_entry(index));
             return Ok((entries.map(Entry::create_bucket).collect(), other_count));
         };
+        let frequent_terms =
+            (order.0 == Some(SortOrder::Descending)).then(|| terms.find_frequent_terms(size)).flatten();
+        if let Some((terms, total)) = frequent_terms {
+            let counts = terms.list_entries(0).map(|entry| (entry, entry.count));
+            let (selected, _) = select_terms(counts, size, min_count, order, Entry::compare_terms);
+            let other_count = selected.iter().fold(total, |total, entry| total.saturating_sub(entry.1));
+            return Ok((selected.into_iter().map(|(entry, _)| entry.create_bucket()).collect(), other_count));
+        }
         let terms = terms.find_distinct_terms();
         let counts = terms.list_entries().map(|(entry, _)| (entry, entry.count));
         let (selected, other_count) = select_terms(counts, size, min_count, order, Entry::compare_terms);
@@ -350,6 +358,36 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
+
+    #[test]
+    fn most_frequent_unsorted_terms_agree_with_a_map() {
+        let (mut random, mut bounded_count) = (fastrand::Rng::with_seed(2), 0);
+        for round in 0..200 {
+            let (mut counts, mut expected) = (TermCounts::default(), BTreeMap::<String, u64>::new());
+            let (bit_count, size) = (f64::from(random.u32(4..60)), random.usize(1..60));
+            for _ in 0..random.usize(1..20_000) >> random.u32(..6) | 1 {
+                let term = format!("order {} has failed", (random.f64() * bit_count).exp2() as u64);
+                let count = if random.u16(..2_000) == 0 { random.u64(1..1 << 34) } else { 1 };
+                counts.add_unsorted_term(term.as_bytes(), count, &[]);
+                *expected.entry(term).or_default() += count;
+            }
+            bounded_count +=
+                usize::from(counts.unsorted.as_ref().unwrap().find_frequent_terms(size).is_some());
+            let (order, min_count) = ((Some(SortOrder::Descending), SortOrder::Ascending), random.u64(1..4));
+            let (buckets, other_count) = counts.select_buckets(size, min_count, order).unwrap();
+            let entries = expected.iter().map(|(term, &count)| (term, count));
+            let (selected, expected_other_count) = select_terms(entries, size, min_count, order, Ord::cmp);
+            let expected = selected
+                .into_iter()
+                .map(|(term, count)| (BucketKey::Value(Value::String(term.clone())), count));
+            assert!(
+                buckets.into_iter().map(|bucket| (bucket.key, bucket.doc_count)).eq(expected),
+                "round {round}"
+            );
+            assert_eq!(other_count, expected_other_count, "round {round}");
+        }
+        assert!((20..180).contains(&bounded_count), "{bounded_count} of 200 selections used the bounds");
+    }
 
     #[test]
     fn merged_runs_agree_with_a_map() {

@@ -14,11 +14,21 @@ const ROW_MASK: u32 = MAX_INDEXED_ROWS - 1;
 const ROW_BITS: u32 = MAX_INDEXED_ROWS.ilog2();
 /// About one look-up in 30 to 60 then has a false candidate.
 const MAX_ROWS_PER_BUCKET: u32 = 32;
+const SCANNED_ROWS_PER_CANDIDATE: usize = 128;
 
 #[derive(Clone, Copy)]
 pub enum ExactValue<'a> {
     Integer(i64),
     String(&'a str),
+}
+
+impl ExactValue<'_> {
+    fn compute_hash(self) -> u32 {
+        match self {
+            Self::Integer(integer) => hash_integer(integer),
+            Self::String(text) => xxh3_64(text.as_bytes()) as u32,
+        }
+    }
 }
 
 pub(super) struct HashedPostings {
@@ -85,6 +95,17 @@ impl HashedPostings {
         Ok(Some(Self { starts, entries }))
     }
 
+    fn get_bucket(&self, hash: u32) -> &[u32] {
+        let bucket = find_bucket(hash, self.starts.len() - 1);
+        &self.entries[self.starts[bucket] as usize..self.starts[bucket + 1] as usize]
+    }
+
+    /// Whether comparing the candidates of `value` would cost more than a scan.
+    pub fn is_frequent(&self, value: ExactValue) -> bool {
+        let max_count = 4 * MAX_ROWS_PER_BUCKET as usize + self.entries.len() / SCANNED_ROWS_PER_CANDIDATE;
+        self.get_bucket(value.compute_hash()).len() > max_count
+    }
+
     /// Those of `reader.rows` that have `value`, ascending.
     pub fn find_rows(
         &self,
@@ -92,12 +113,8 @@ impl HashedPostings {
         column: ColumnInfo,
         value: ExactValue,
     ) -> ReadResult<Vec<u32>> {
-        let hash = match value {
-            ExactValue::Integer(integer) => hash_integer(integer),
-            ExactValue::String(text) => xxh3_64(text.as_bytes()) as u32,
-        };
-        let bucket = find_bucket(hash, self.starts.len() - 1);
-        let entries = self.entries[self.starts[bucket] as usize..self.starts[bucket + 1] as usize].iter();
+        let hash = value.compute_hash();
+        let entries = self.get_bucket(hash).iter();
         let candidates = entries.filter(|&entry| entry & !ROW_MASK == hash << ROW_BITS);
         let convert_entry = |entry| (entry & ROW_MASK, reader.source.convert_source_row(entry & ROW_MASK));
         // Each has its source row and its row.

@@ -19,7 +19,7 @@ pub enum IndexSource<'a> {
 pub struct ColumnStatistics {
     /// See [`RowGroup::has_many_codes`].
     pub has_many_codes: bool,
-    /// It has many codes, and if they are strings, over 4 bytes per row.
+    /// It has many codes, and if they are strings, over 8 bytes per row.
     pub has_many_values: bool,
 }
 
@@ -33,7 +33,7 @@ impl ColumnStatistics {
         let has_many_codes = group.has_many_codes(column.id);
         let has_many_values = has_many_codes
             && (column.value_type != ValueType::String
-                || group.count_column_bytes(column.id) > 4 * u64::from(group.get_row_count()));
+                || group.count_column_bytes(column.id) > 8 * u64::from(group.get_row_count()));
         Self { has_many_codes, has_many_values }
     }
 

@@ -24,6 +24,10 @@ const SAMPLE_INTERVAL: u32 = 64;
 const MIN_COMBINED_ENTRY_COUNT: usize = 4_096;
 /// About one unique term in this many is mistaken for a repeated one.
 const FILTER_BITS_PER_ENTRY: usize = 16;
+/// The slots that bound counts fit the second-level cache.
+const MAX_SLOT_COUNT: usize = 1 << 17;
+/// The slots whose terms are combined, for each requested term.
+const CANDIDATES_PER_TERM: usize = 2;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Block {
@@ -171,11 +175,43 @@ impl UnsortedTerms {
         let word_count = (entry_count * FILTER_BITS_PER_ENTRY / 48).next_power_of_two();
         let mut filter = RepeatFilter { words: vec![[0; 2]; word_count] };
         self.list_blocks().flat_map(|block| &block.hashes).for_each(|&hash| filter.add_hash(hash));
+        let combined = self.combine_selected_terms(|hash| filter.may_repeat(hash));
+        DistinctTerms { source: self, filter, combined }
+    }
+
+    /// Distinct terms among which are the `size` most frequent ones, and the sum of all counts. `None` if those do not
+    /// stand out. The sum of the counts in a slot of hashes bounds each one, so the text of other terms is never read.
+    pub fn find_frequent_terms(&self, size: usize) -> Option<(TermRun, u64)> {
+        let slot_count = self
+            .list_blocks()
+            .map(|block| block.hashes.len())
+            .sum::<usize>()
+            .next_power_of_two()
+            .min(MAX_SLOT_COUNT);
+        let rank = size.checked_mul(CANDIDATES_PER_TERM).filter(|&rank| rank < slot_count / 4)?;
+        let (mut slots, mut total) = (vec![0_u32; slot_count], 0_u64);
+        for block in self.list_blocks() {
+            for (&hash, &(_, count)) in block.hashes.iter().zip(&block.terms.entries) {
+                let slot = &mut slots[hash as usize & (slot_count - 1)];
+                (*slot, total) =
+                    (slot.saturating_add(count.try_into().unwrap_or(u32::MAX)), total.saturating_add(count));
+            }
+        }
+        let min_count = *slots.clone().select_nth_unstable_by(rank, |left, right| right.cmp(left)).1;
+        let terms =
+            self.combine_selected_terms(|hash| slots[hash as usize & (slot_count - 1)] >= min_count).terms;
+        let frequent_count = terms.entries.iter().filter(|entry| entry.1 >= min_count.into()).count();
+        (frequent_count >= size).then_some((terms, total))
+    }
+
+    /// Each term whose hash is selected, once.
+    #[inline]
+    fn combine_selected_terms(&self, is_selected: impl Fn(u32) -> bool) -> Block {
         // Each index in `combined` with its hash.
         let (mut combined, mut indexes) = (Block::default(), HashTable::<(u32, u32)>::new());
         let mut candidates = Vec::new();
         for block in self.list_blocks() {
-            let positions = block.hashes.iter().enumerate().filter(|(_, hash)| filter.may_repeat(**hash));
+            let positions = block.hashes.iter().enumerate().filter(|(_, hash)| is_selected(**hash));
             // Listing the entries first lets their cache misses overlap.
             candidates
                 .extend(positions.filter_map(|(index, &hash)| Some((block.terms.get_entry(index)?, hash))));
@@ -197,7 +233,7 @@ impl UnsortedTerms {
                 }
             }
         }
-        DistinctTerms { source: self, filter, combined }
+        combined
     }
 
     pub fn get_heap_size(&self) -> usize {
