@@ -10,6 +10,9 @@ pub(crate) const BYTES_PER_ID: usize = 11;
 /// A full filter has 10.7 bits per id, and about 2% false positives.
 const IDS_PER_WORD: usize = 6;
 
+/// A build fills this many words from all segments before the next ones, so that they stay in the CPU cache.
+const BUILD_BLOCK_WORD_COUNT: usize = 32 << 10;
+
 const SEARCH_RADIUS: usize = 12;
 
 pub(crate) struct IdHashes {
@@ -56,11 +59,20 @@ pub(crate) struct IdFilter {
 
 impl IdFilter {
     /// A filter of `segments`, with capacity for as many ids again.
-    pub(crate) fn build<'a>(segments: impl Iterator<Item = &'a IdHashes> + Clone) -> Self {
-        let id_count: usize = segments.clone().map(|hashes| hashes.sorted_hashes.len()).sum();
-        let mut filter = Self { words: vec![0; (2 * id_count).div_ceil(IDS_PER_WORD)].into(), id_count: 0 };
-        for hashes in segments {
-            filter.add_hashes(hashes);
+    pub(crate) fn build<'a>(segments: impl Iterator<Item = &'a IdHashes>) -> Self {
+        let mut remainders: Vec<&[u64]> = segments.map(|hashes| &*hashes.sorted_hashes).collect();
+        let id_count: usize = remainders.iter().map(|hashes| hashes.len()).sum();
+        let mut filter = Self { words: vec![0; (2 * id_count).div_ceil(IDS_PER_WORD)].into(), id_count };
+        for block_start in (0..filter.words.len()).step_by(BUILD_BLOCK_WORD_COUNT) {
+            for remainder in &mut remainders {
+                while let Some((&hash, rest)) = remainder.split_first()
+                    && let (word_index, bits) = filter.locate_bits(hash)
+                    && word_index < block_start + BUILD_BLOCK_WORD_COUNT
+                {
+                    filter.words[word_index] |= bits;
+                    *remainder = rest;
+                }
+            }
         }
         filter
     }
@@ -108,6 +120,19 @@ mod tests {
             assert!(stored.iter().all(|&hash| hashes.contains_hash(hash) && !hashes.contains_hash(hash - 1)));
             assert!(!hashes.contains_hash(0) && !hashes.contains_hash(u64::MAX - 1));
         }
+    }
+
+    #[test]
+    fn build_of_several_blocks_equals_separate_additions() {
+        let (mut random, counter) = (fastrand::Rng::with_seed(1), ByteCounter::default());
+        let segments = [0, 1, 5_000, 300_000].map(|hash_count| {
+            IdHashes::new((0..hash_count).map(|_| random.u64(..)).chain([0, u64::MAX]).collect(), &counter)
+        });
+        let built = IdFilter::build(segments.iter());
+        assert!(built.words.len() > 3 * BUILD_BLOCK_WORD_COUNT);
+        let mut expected = IdFilter { words: vec![0; built.words.len()].into(), id_count: 0 };
+        assert!(segments.iter().all(|hashes| expected.add_hashes(hashes)));
+        assert!(built.words == expected.words && built.id_count == expected.id_count);
     }
 
     #[test]
