@@ -41,6 +41,10 @@ pub trait Host: Send + Sync + 'static {
         self.submit_cpu_job(priority, job);
     }
     fn get_core_count(&self) -> usize;
+    /// The cores that the process may use now, which differ from `get_core_count` once its affinity or quota has changed.
+    fn read_usable_core_count(&self) -> usize {
+        self.get_core_count()
+    }
     /// The CPU time that the process has used.
     fn get_cpu_time(&self) -> Duration;
 }
@@ -161,6 +165,11 @@ impl Environment {
 
     pub fn get_core_count(&self) -> usize {
         self.host.get_core_count()
+    }
+
+    /// See [`Host::read_usable_core_count`]. It reads the control group's files.
+    pub fn read_usable_core_count(&self) -> usize {
+        self.host.read_usable_core_count()
     }
 
     pub fn get_cpu_time(&self) -> Duration {

@@ -115,6 +115,13 @@ impl Host for TokioHost {
         self.core_count
     }
 
+    fn read_usable_core_count(&self) -> usize {
+        match self.cpu_pools {
+            Some(_) => std::thread::available_parallelism().map_or(self.core_count, usize::from),
+            None => self.core_count,
+        }
+    }
+
     fn get_cpu_time(&self) -> Duration {
         match self.cpu_pools {
             Some(_) => read_clock(ClockId::ProcessCPUTime),
