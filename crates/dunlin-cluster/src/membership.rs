@@ -621,6 +621,7 @@ impl Link {
                 biased;
                 () = heartbeat_outdated => {}
                 () = heartbeat => {}
+                never = self.send_keep_alives(), if self.role == Role::Indexer => match never {},
             }
         }
     }

@@ -29,6 +29,8 @@ pub type Link = (usize, usize);
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
 const SYN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A write that occupies a link for longer arrives in parts.
+const MAX_PACKET_SECONDS: f64 = 0.05;
 
 #[derive(Clone)]
 pub struct Network {
@@ -250,9 +252,9 @@ struct Stream {
 }
 
 impl Stream {
-    fn send_packet(&self, bytes: Bytes) {
-        let arrival_time =
-            self.network.executor.get_time().max(self.writable_time) + self.network.draw_latency();
+    /// `send_time` is when `bytes` have passed the links of both machines.
+    fn send_packet(&self, bytes: Bytes, send_time: Duration) {
+        let arrival_time = self.network.executor.get_time().max(send_time) + self.network.draw_latency();
         let mut pipe = self.outbound.lock();
         pipe.packets.push_back((arrival_time, bytes));
         if let Some(reader) = pipe.reader.take() {
@@ -264,7 +266,7 @@ impl Stream {
 impl Drop for Stream {
     fn drop(&mut self) {
         if !self.process.faults.lock().is_powered_off {
-            self.send_packet(Bytes::new());
+            self.send_packet(Bytes::new(), self.writable_time);
         }
     }
 }
@@ -323,7 +325,17 @@ impl AsyncWrite for Stream {
         if length > 0 {
             let send_time = self.process.transfer_bytes(&self.process.outbound, length);
             self.writable_time = send_time.max(self.peer.transfer_bytes(&self.peer.inbound, length));
-            self.send_packet(Bytes::copy_from_slice(&bytes[..length]));
+            let rate =
+                self.process.capacity.map_or(f64::INFINITY, |capacity| capacity.megabytes_per_second * 1e6);
+            let mut remaining_length = length;
+            for packet in bytes[..length].chunks(((rate * MAX_PACKET_SECONDS) as usize).max(1)) {
+                remaining_length -= packet.len();
+                let remaining_duration = Duration::from_secs_f64(remaining_length as f64 / rate);
+                self.send_packet(
+                    Bytes::copy_from_slice(packet),
+                    self.writable_time.saturating_sub(remaining_duration),
+                );
+            }
         }
         Poll::Ready(Ok(length))
     }

@@ -80,7 +80,7 @@ pub struct Process {
     pub outbound: LinkQueue,
     pub inbound: LinkQueue,
     /// `None` is unlimited.
-    capacity: Option<Capacity>,
+    pub capacity: Option<Capacity>,
     /// Monotonic seconds per true second.
     clock_rate: f64,
     monotonic_origin: Duration,

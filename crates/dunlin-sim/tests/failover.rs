@@ -28,7 +28,7 @@ fn check_scenario(scenario: FailoverScenario) {
     }
     waits.sort();
     let max_wait = match scenario {
-        SlowStore | StoreStalls | Overload => return,
+        SlowStore | StoreStalls | Overload | SaturatedLinks => return,
         Healthy | LeaderLosesMostIndexers | LeaderLosesSearchers | LeaderLosesPackets => {
             Duration::from_secs(1)
         }

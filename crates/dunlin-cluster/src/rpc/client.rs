@@ -200,6 +200,17 @@ impl RpcClient {
         std::mem::take(&mut self.0.failed_addresses.lock())
     }
 
+    /// The last arrival of a byte on any of this node's connections, accepted ones included.
+    pub(crate) fn get_receive_time(&self) -> MonotonicTime {
+        self.0.metrics.get_receive_time()
+    }
+
+    /// The time since any byte arrived on the connection to `address`. `None` if none has.
+    pub(crate) fn measure_silence(&self, address: &Address) -> Option<Duration> {
+        let receive_time = self.0.connections.read().get(address)?.0.state.lock().receive_time?;
+        Some(self.0.environment.get_monotonic_time() - receive_time)
+    }
+
     /// Whether a new connection to `address` completes its handshake.
     pub(crate) async fn probe_address(&self, address: &Address) -> bool {
         let ClientState { environment, transport, cluster_secret, .. } = &*self.0;
@@ -289,7 +300,11 @@ impl RpcClient {
             let ClientState { environment, transport, cluster_secret, .. } = &*self.0;
             let stream =
                 open_stream(environment.clone(), transport.clone(), address.clone(), cluster_secret.clone());
-            let task = environment.spawn_guarded_task(connection.clone().run_io(environment.clone(), stream));
+            let task = environment.spawn_guarded_task(connection.clone().run_io(
+                environment.clone(),
+                self.0.metrics.clone(),
+                stream,
+            ));
             connections.insert(address.clone(), (connection.clone(), task));
             connection
         })
@@ -333,6 +348,7 @@ impl Connection {
     async fn run_io(
         self: Arc<Self>,
         environment: Environment,
+        metrics: Arc<RpcMetrics>,
         stream: impl Future<Output = io::Result<(Box<dyn ByteStream>, PeerClock)>>,
     ) {
         let (stream, peer_clock) = match stream.await {
@@ -344,6 +360,7 @@ impl Connection {
         self.phase_changed.notify_waiters();
         let error = run_connection(
             &environment,
+            &metrics,
             stream,
             &self.state,
             false,

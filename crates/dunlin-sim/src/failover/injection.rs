@@ -12,6 +12,7 @@ use crate::faults::{block_links, crash_processes, drop_packets, finish_pause, li
 use crate::process::Process;
 
 const LOSS_RATE: f64 = 0.3;
+const SATURATED_LOSS_RATE: f64 = 0.1;
 
 pub fn select_failed_processes(
     cluster: &Cluster,
@@ -93,6 +94,13 @@ pub async fn apply_fault(
             let workers = if fault == FaultKind::LeaderLosesIndexers { &indexers[1..] } else { &searchers };
             block_links(cluster, &[leader.machine], &list_machines(workers), [true, true], FAULT_DURATION)
                 .await
+        }
+        FaultKind::SaturatedLinks => {
+            let all_machines: Vec<_> = (0..cluster.count_machines()).collect();
+            let mut links = list_links(&list_machines(&indexers), &all_machines, [true, true]);
+            links.sort_unstable();
+            links.dedup();
+            drop_packets(cluster, &links, SATURATED_LOSS_RATE, FAULT_DURATION).await
         }
         FaultKind::SlowStore => {
             let latency = executor.draw_duration(0.5..2.0);

@@ -49,6 +49,8 @@ pub enum FailoverScenario {
     StoreStalls,
     /// All indexers and searchers repeatedly stall, for times that grow to 1.5 s.
     Overload,
+    /// Every indexer loses 10% of its packets, as on saturated links with short queues.
+    SaturatedLinks,
 }
 
 /// The nodes that fail.
@@ -79,6 +81,7 @@ pub enum FaultKind {
     SlowStore,
     StoreStalls,
     Overload,
+    SaturatedLinks,
 }
 
 pub struct Plan {
@@ -126,12 +129,16 @@ impl FailoverScenario {
             Self::SlowStore => (zones, NoNode, SlowStore),
             Self::StoreStalls => (zones, NoNode, StoreStalls),
             Self::Overload => (zones, NoNode, Overload),
+            Self::SaturatedLinks => (zones, NoNode, SaturatedLinks),
         };
         Plan { node_counts, zone_count, target, fault }
     }
 
     /// Whether the fault, if any, affects all nodes alike. No shard may then move and no election take place.
     pub fn is_control(self) -> bool {
-        matches!(self, Self::Healthy | Self::SlowStore | Self::StoreStalls | Self::Overload)
+        matches!(
+            self,
+            Self::Healthy | Self::SlowStore | Self::StoreStalls | Self::Overload | Self::SaturatedLinks
+        )
     }
 }

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use super::{FAILURE_RETENTION, MemberObservations, Observations};
+use super::{FAILURE_RETENTION, MAX_TIMEOUT, MemberObservations, Observations};
 use crate::{Member, Role};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_PROBED_SEARCHER_COUNT: usize = 64;
+/// Of each role, the members that are asked whether they receive bytes from the suspected indexers.
+const CONTACT_OBSERVER_COUNT: usize = 16;
 
 pub enum Probe {
     /// Whether the member refuses a connection, as after the exit of its process.
@@ -15,6 +17,10 @@ pub enum Probe {
     Ping(Member),
     /// Whether `observer` can connect to `target`.
     Indirect { observer: Member, target: Member },
+    /// Whether a new connection to the member completes its handshake, as when only its heartbeat's packets were lost.
+    Handshake(Member),
+    /// When `observer` last received a byte from each of `targets`.
+    Contact { observer: Member, targets: Vec<Member> },
 }
 
 impl Observations {
@@ -24,6 +30,7 @@ impl Observations {
         if now - round_time >= ROUND_INTERVAL {
             self.probe_round = (now, round_number + 1);
             probes.extend(self.plan_pings());
+            probes.extend(self.plan_contact_probes());
             probes.extend(self.plan_searcher_probes(round_number));
         }
         probes
@@ -53,6 +60,29 @@ impl Observations {
             if let Probe::Connect(member) = probe {
                 self.members.entry(member.id).and_modify(|row| row.heartbeats.is_probed = true);
             }
+        }
+        probes
+    }
+
+    /// Looks for other traffic of the suspected indexers.
+    fn plan_contact_probes(&self) -> Vec<Probe> {
+        let suspects = self.list_role(Role::Indexer).filter(|row| {
+            self.is_suspect(row)
+                && self.measure_silence(row) <= MAX_TIMEOUT
+                && !row.heartbeats.has_refused_connection
+        });
+        let mut probes: Vec<_> = suspects.clone().map(|row| Probe::Handshake(row.member.clone())).collect();
+        let targets: Vec<_> = suspects
+            .filter(|row| !row.heartbeats.contacts.is_reachable)
+            .map(|row| row.member.clone())
+            .collect();
+        for role in [Role::Indexer, Role::Searcher].into_iter().filter(|_| !targets.is_empty()) {
+            let observers =
+                self.list_role(role).filter(|row| !self.is_suspect(row)).take(CONTACT_OBSERVER_COUNT);
+            probes.extend(
+                observers
+                    .map(|row| Probe::Contact { observer: row.member.clone(), targets: targets.clone() }),
+            );
         }
         probes
     }
