@@ -621,7 +621,6 @@ impl Link {
                 biased;
                 () = heartbeat_outdated => {}
                 () = heartbeat => {}
-                never = self.send_keep_alives(), if self.role == Role::Indexer => match never {},
             }
         }
     }

@@ -188,16 +188,6 @@ pub(crate) enum HeartbeatResponse {
 // These fail with `NotOwner` at a coordinator that does not lead.
 declare_rpc!(1, HeartbeatRequest => HeartbeatResponse);
 
-/// From an indexer whose heartbeat is unanswered, as when the response queues on its saturated link.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct KeepAliveRequest {
-    pub id: NodeId,
-    /// The time since it last read a byte from any node.
-    pub silence: Duration,
-}
-
-declare_rpc!(28, KeepAliveRequest => ());
-
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LeaveRequest(pub NodeId);
 
@@ -273,12 +263,6 @@ pub(crate) struct ProbeRequest {
 }
 
 declare_rpc!(25, ProbeRequest => Vec<bool>);
-
-/// From the leader: for each address, the time since the receiver last read a byte of a response from it.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct PeerSilenceRequest(pub Vec<Address>);
-
-declare_rpc!(29, PeerSilenceRequest => Vec<Option<Duration>>);
 
 /// From a node that the leader does not answer, to any member. The response has the encoded [`StateUpdate`]s that
 /// follow `known_stamp`, or none unless the receiver's state is of `term`. It fails with `Unavailable` if the leader does

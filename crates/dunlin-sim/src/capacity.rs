@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-/// A flow has at most this many bytes in a link's queue, so concurrent flows share the link, as under TCP.
-pub const FLOW_WINDOW_BYTES: usize = 128 << 10;
+/// A flow's window at `REFERENCE_MEGABYTES_PER_SECOND` and above, and its least one: two packets.
+const MAX_FLOW_WINDOW_BYTES: usize = 128 << 10;
+const MIN_FLOW_WINDOW_BYTES: usize = 3_000;
+const REFERENCE_MEGABYTES_PER_SECOND: f64 = 125.0;
 pub const POLL_COST: Duration = Duration::from_micros(10);
 pub const FOREGROUND_JOB_COST: Duration = Duration::from_micros(500);
 pub const BACKGROUND_JOB_COST: Duration = Duration::from_millis(2);
@@ -16,7 +18,7 @@ pub const BACKGROUND_JOB_COST: Duration = Duration::from_millis(2);
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Capacity {
     /// Of each machine, in each direction.
-    #[arg(long, default_value_t = 125.0)]
+    #[arg(long, default_value_t = REFERENCE_MEGABYTES_PER_SECOND)]
     pub megabytes_per_second: f64,
     /// The CPU time to send a message, and again to receive it.
     #[arg(long, default_value_t = 100.0)]
@@ -38,6 +40,14 @@ impl Capacity {
             self.message_cost_micros / 1e6 + self.byte_cost_nanos * byte_count as f64 / 1e9,
         )
     }
+}
+
+/// The most bytes that one flow has in a link's queue, so that concurrent flows share the link. As in Linux's TCP small
+/// queues, it is about what the link sends in a millisecond.
+pub fn compute_flow_window_bytes(capacity: Option<Capacity>) -> usize {
+    let factor =
+        capacity.map_or(1.0, |capacity| capacity.megabytes_per_second / REFERENCE_MEGABYTES_PER_SECOND);
+    ((MAX_FLOW_WINDOW_BYTES as f64 * factor) as usize).clamp(MIN_FLOW_WINDOW_BYTES, MAX_FLOW_WINDOW_BYTES)
 }
 
 /// One direction of a network interface. It sends in order of arrival.

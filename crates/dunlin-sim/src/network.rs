@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 
-use crate::capacity::FLOW_WINDOW_BYTES;
+use crate::capacity::compute_flow_window_bytes;
 use crate::executor::Executor;
 use crate::process::Process;
 
@@ -29,8 +29,6 @@ pub type Link = (usize, usize);
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
 const SYN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
-/// A write that occupies a link for longer arrives in parts.
-const MAX_PACKET_SECONDS: f64 = 0.05;
 
 #[derive(Clone)]
 pub struct Network {
@@ -252,9 +250,9 @@ struct Stream {
 }
 
 impl Stream {
-    /// `send_time` is when `bytes` have passed the links of both machines.
-    fn send_packet(&self, bytes: Bytes, send_time: Duration) {
-        let arrival_time = self.network.executor.get_time().max(send_time) + self.network.draw_latency();
+    fn send_packet(&self, bytes: Bytes) {
+        let arrival_time =
+            self.network.executor.get_time().max(self.writable_time) + self.network.draw_latency();
         let mut pipe = self.outbound.lock();
         pipe.packets.push_back((arrival_time, bytes));
         if let Some(reader) = pipe.reader.take() {
@@ -266,7 +264,7 @@ impl Stream {
 impl Drop for Stream {
     fn drop(&mut self) {
         if !self.process.faults.lock().is_powered_off {
-            self.send_packet(Bytes::new(), self.writable_time);
+            self.send_packet(Bytes::new());
         }
     }
 }
@@ -316,7 +314,7 @@ impl AsyncWrite for Stream {
             executor.schedule_wake(self.writable_time, context.waker().clone());
             return Poll::Pending;
         }
-        let bytes = &bytes[..bytes.len().min(FLOW_WINDOW_BYTES)];
+        let bytes = &bytes[..bytes.len().min(compute_flow_window_bytes(self.process.capacity))];
         let length = if bytes.len() > 1 && executor.draw_bool(0.02) {
             executor.draw_index(1..bytes.len())
         } else {
@@ -325,17 +323,7 @@ impl AsyncWrite for Stream {
         if length > 0 {
             let send_time = self.process.transfer_bytes(&self.process.outbound, length);
             self.writable_time = send_time.max(self.peer.transfer_bytes(&self.peer.inbound, length));
-            let rate =
-                self.process.capacity.map_or(f64::INFINITY, |capacity| capacity.megabytes_per_second * 1e6);
-            let mut remaining_length = length;
-            for packet in bytes[..length].chunks(((rate * MAX_PACKET_SECONDS) as usize).max(1)) {
-                remaining_length -= packet.len();
-                let remaining_duration = Duration::from_secs_f64(remaining_length as f64 / rate);
-                self.send_packet(
-                    Bytes::copy_from_slice(packet),
-                    self.writable_time.saturating_sub(remaining_duration),
-                );
-            }
+            self.send_packet(Bytes::copy_from_slice(&bytes[..length]));
         }
         Poll::Ready(Ok(length))
     }

@@ -17,7 +17,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::capacity::{FLOW_WINDOW_BYTES, LinkQueue};
+use crate::capacity::{LinkQueue, compute_flow_window_bytes};
 use crate::executor::Executor;
 use crate::process::{Process, Step, UploadFault};
 
@@ -196,8 +196,9 @@ impl ProcessBackend {
     /// Returns once a body of `byte_count` bytes has passed the links on its way.
     async fn transfer_body(&self, byte_count: usize, is_upload: bool) {
         let Self { store, process } = self;
-        for offset in (0..byte_count.max(1)).step_by(FLOW_WINDOW_BYTES) {
-            let (now, length) = (store.executor.get_time(), (byte_count - offset).min(FLOW_WINDOW_BYTES));
+        let window_bytes = compute_flow_window_bytes(process.capacity);
+        for offset in (0..byte_count.max(1)).step_by(window_bytes) {
+            let (now, length) = (store.executor.get_time(), (byte_count - offset).min(window_bytes));
             let mut end_time =
                 process.transfer_bytes(if is_upload { &process.outbound } else { &process.inbound }, length);
             if is_upload {

@@ -12,9 +12,9 @@ use super::connectivity::UnreachedMember;
 use super::health::{MAX_TIMEOUT, Observations, Outcome, Probe, TICK_INTERVAL};
 use super::leader::Leader;
 use super::standby::POLL_INTERVAL;
+use crate::Address;
 use crate::leader_record::LeaderRecord;
-use crate::messages::{AnnounceLeaderRequest, PROBE_TIMEOUT, PeerSilenceRequest, ProbeRequest};
-use crate::{Address, Member};
+use crate::messages::{AnnounceLeaderRequest, PROBE_TIMEOUT, ProbeRequest};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(750);
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -134,6 +134,13 @@ impl SharedState {
                     self.record_observation(|table| table.record_ping_response(member.id, start_time, now));
                 }
             }
+            Probe::Handshake(member) => {
+                let handshake = client.probe_address_redundantly(&member.rpc_address);
+                if environment.run_with_timeout(PROBE_TIMEOUT, handshake).await == Some(true) {
+                    let now = environment.get_monotonic_time();
+                    self.record_observation(|table| table.record_handshake(member.id, now));
+                }
+            }
             Probe::Indirect { observer, target } => {
                 let request = ProbeRequest { addresses: vec![target.rpc_address], detects_loss: false };
                 if let Ok(results) = client.call(&observer.rpc_address, &request, 4 * PROBE_TIMEOUT).await {
@@ -143,49 +150,11 @@ impl SharedState {
                     });
                 }
             }
-            Probe::Handshake(member) => {
-                let handshake = client.probe_address(&member.rpc_address);
-                if environment.run_with_timeout(PROBE_TIMEOUT, handshake).await == Some(true) {
-                    let now = environment.get_monotonic_time();
-                    self.record_observation(|table| table.record_handshake(member.id, now));
-                }
-            }
-            Probe::Contact { observer, targets } => self.probe_peer_contact(&observer, targets).await,
-        }
-    }
-
-    /// Asks `observer` when it last received bytes from each of `targets`, and then to connect to those that it still hears.
-    async fn probe_peer_contact(&self, observer: &Member, targets: Vec<Member>) {
-        let (client, start_time) = (self.membership.get_rpc_client(), self.environment.get_monotonic_time());
-        let list_addresses =
-            |members: &[Member]| members.iter().map(|member| member.rpc_address.clone()).collect();
-        let request = PeerSilenceRequest(list_addresses(&targets));
-        let Ok(silences) = client.call(&observer.rpc_address, &request, 4 * PROBE_TIMEOUT).await else {
-            return;
-        };
-        let (now, mut active_targets) = (self.environment.get_monotonic_time(), Vec::new());
-        self.record_observation(|table| {
-            for (target, silence) in targets.into_iter().zip(silences) {
-                if silence
-                    .is_some_and(|silence| table.record_peer_contact(target.id, start_time - silence, now))
-                {
-                    active_targets.push(target);
-                }
-            }
-        });
-        if active_targets.is_empty() {
-            return;
-        }
-        let request = ProbeRequest { addresses: list_addresses(&active_targets), detects_loss: false };
-        let results =
-            client.call(&observer.rpc_address, &request, 4 * PROBE_TIMEOUT).await.unwrap_or_default();
-        for (target, _) in active_targets.iter().zip(results).filter(|(_, is_reached)| *is_reached) {
-            self.record_observation(|table| table.record_peer_connection(target.id));
         }
     }
 
     /// Tells the leader if a new connection to the address of `claimant` reaches it. The handshake compares the node id.
-    async fn probe_claimant(&self, claimant: Member) {
+    async fn probe_claimant(&self, claimant: crate::Member) {
         if self.membership.get_rpc_client().probe_address(&claimant.rpc_address).await {
             let now = self.environment.get_monotonic_time();
             let _ = self.with_leader(|leader| leader.confirm_address(&claimant, now));

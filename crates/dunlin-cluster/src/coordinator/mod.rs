@@ -29,8 +29,7 @@ use tokio::sync::Notify;
 use self::leader::Leader;
 use crate::leader_record::RecordVersion;
 use crate::messages::{
-    AutoscalingRequest, HeartbeatRequest, HeartbeatResponse, KeepAliveRequest, LeaveRequest,
-    RenewRecordRequest,
+    AutoscalingRequest, HeartbeatRequest, HeartbeatResponse, LeaveRequest, RenewRecordRequest,
 };
 use crate::{Membership, Role, RpcServer};
 
@@ -128,15 +127,6 @@ impl Coordinator {
         });
         let state = shared.clone();
         server.register_handler(move |request| state.clone().handle_heartbeat(request));
-        let state = shared.clone();
-        server.register_handler(move |KeepAliveRequest { id, silence }| {
-            let now = state.environment.get_monotonic_time();
-            std::future::ready(
-                state.with_leader(|leader| {
-                    _ = leader.observations.record_peer_contact(id, now - silence, now)
-                }),
-            )
-        });
         let state = shared.clone();
         server.register_handler(move |LeaveRequest(id)| {
             std::future::ready(state.with_leader(|leader| leader.handle_leave(id)))

@@ -1,20 +1,17 @@
 //! Finds the indexers to which this node cannot connect. Its heartbeats report them to the leader.
 //!
 //! Invariants: a healthy cluster sends no probe. A failed link is probed until it works or its indexer leaves, even if
-//! no request needs it, so moving work off a link does not make it look repaired. A probe opens a connection of its
-//! own, so queued requests cannot fail it.
+//! no request needs it, so moving work off a link does not make it look repaired. A probe opens connections of its
+//! own, so queued requests cannot fail it. Nor does it fail while responses arrive, as on a saturated link.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_core::NodeId;
 use futures::future::join_all;
 
-use super::{HEARTBEAT_TIMEOUT, Link, Membership};
-use crate::messages::{
-    KeepAliveRequest, LOSSLESS_PROBE_TIMEOUT, PROBE_TIMEOUT, PeerSilenceRequest, ProbeRequest,
-};
+use super::{Link, Membership};
+use crate::messages::{LOSSLESS_PROBE_TIMEOUT, PROBE_TIMEOUT, ProbeRequest};
 use crate::{Address, ClusterState, Member, Role, RpcClient, RpcServer};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -43,10 +40,6 @@ impl Membership {
 
 impl Link {
     pub(super) fn register_probe_handler(self: Arc<Self>, server: &RpcServer) {
-        let client = self.client.clone();
-        server.register_handler(move |PeerSilenceRequest(addresses)| {
-            std::future::ready(Ok(addresses.iter().map(|address| client.measure_silence(address)).collect()))
-        });
         server.register_handler(move |ProbeRequest { addresses, detects_loss }| {
             let link = self.clone();
             async move {
@@ -63,25 +56,6 @@ impl Link {
             .run_with_timeout(timeout, probes)
             .await
             .is_some_and(|results| !results.contains(&false))
-    }
-
-    /// Runs beside one heartbeat. Once that is overdue, tells the leader whenever this node has read further bytes.
-    pub(super) async fn send_keep_alives(&self) -> Infallible {
-        let (environment, interval) = (&self.environment, self.role.get_hold_time());
-        let mut reported_time = environment.get_monotonic_time() + self.role.get_overdue_gap();
-        let mut deadline = reported_time + interval;
-        loop {
-            environment.sleep_until(deadline).await;
-            let (now, receive_time) = (environment.get_monotonic_time(), self.client.get_receive_time());
-            deadline = now + interval;
-            if let Some(leader) = self.get_leader().filter(|_| receive_time > reported_time) {
-                reported_time = receive_time;
-                let request = KeepAliveRequest { id: self.node_id, silence: now - receive_time };
-                environment
-                    .run_until(deadline, self.client.call(&leader.address, &request, HEARTBEAT_TIMEOUT))
-                    .await;
-            }
-        }
     }
 
     fn is_observer(&self, state: &ClusterState) -> bool {
@@ -105,7 +79,9 @@ impl Link {
             self.environment.sleep(PROBE_INTERVAL).await;
             let targets = self.list_probe_targets();
             let probes = targets.iter().map(async |member| {
-                let is_reachable = self.client.probe_address(&member.rpc_address).await;
+                let (address, start_time) = (&member.rpc_address, self.environment.get_monotonic_time());
+                let is_reachable = self.client.probe_address_redundantly(address).await
+                    || self.client.has_received_after(address, start_time);
                 let indexers = &mut self.local.lock().unreachable_indexers;
                 indexers.retain(|id| *id != member.id);
                 indexers.extend((!is_reachable).then_some(member.id));

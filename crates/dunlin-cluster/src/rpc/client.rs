@@ -12,6 +12,8 @@ use dunlin_core::{
     CpuPriority, Environment, Error, HashMap, HashSet, MonotonicTime, Result, TaskGuard, format_error,
 };
 use dunlin_protocol::Rpc;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{Notify, oneshot};
@@ -35,6 +37,8 @@ const SUSPICION_SWEEP_COUNT: u32 = 4;
 const SILENCE_SWEEP_COUNT: u32 = 8;
 /// An unused connection is closed after this many.
 const IDLE_SWEEP_COUNT: u32 = 120;
+/// With 10% packet loss, about half of all handshakes need a retransmission.
+const REDUNDANT_PROBE_COUNT: usize = 4;
 /// Bounds the failed addresses of a node that never takes them.
 const MAX_FAILED_ADDRESS_COUNT: usize = 4_096;
 
@@ -200,23 +204,27 @@ impl RpcClient {
         std::mem::take(&mut self.0.failed_addresses.lock())
     }
 
-    /// The last arrival of a byte on any of this node's connections, accepted ones included.
-    pub(crate) fn get_receive_time(&self) -> MonotonicTime {
-        self.0.metrics.get_receive_time()
-    }
-
-    /// The time since any byte arrived on the connection to `address`. `None` if none has.
-    pub(crate) fn measure_silence(&self, address: &Address) -> Option<Duration> {
-        let receive_time = self.0.connections.read().get(address)?.0.state.lock().receive_time?;
-        Some(self.0.environment.get_monotonic_time() - receive_time)
-    }
-
     /// Whether a new connection to `address` completes its handshake.
     pub(crate) async fn probe_address(&self, address: &Address) -> bool {
         let ClientState { environment, transport, cluster_secret, .. } = &*self.0;
         open_stream(environment.clone(), transport.clone(), address.clone(), cluster_secret.clone())
             .await
             .is_ok()
+    }
+
+    /// As [`Self::probe_address`], but a saturated link may drop the packets of all but one of several connections.
+    pub(crate) async fn probe_address_redundantly(&self, address: &Address) -> bool {
+        let probes: FuturesUnordered<_> =
+            (0..REDUNDANT_PROBE_COUNT).map(|_| self.probe_address(address)).collect();
+        probes.any(std::future::ready).await
+    }
+
+    /// Whether a byte has arrived on the connection to `address` after `time`, with a resolution of the peer's clock frames.
+    pub(crate) fn has_received_after(&self, address: &Address, time: MonotonicTime) -> bool {
+        let connections = self.0.connections.read();
+        connections
+            .get(address)
+            .is_some_and(|(connection, _)| connection.state.lock().peer_clock.arrival_time > time)
     }
 
     /// Closes the connection to `address` now, unless a call is using it.
@@ -300,11 +308,7 @@ impl RpcClient {
             let ClientState { environment, transport, cluster_secret, .. } = &*self.0;
             let stream =
                 open_stream(environment.clone(), transport.clone(), address.clone(), cluster_secret.clone());
-            let task = environment.spawn_guarded_task(connection.clone().run_io(
-                environment.clone(),
-                self.0.metrics.clone(),
-                stream,
-            ));
+            let task = environment.spawn_guarded_task(connection.clone().run_io(environment.clone(), stream));
             connections.insert(address.clone(), (connection.clone(), task));
             connection
         })
@@ -348,7 +352,6 @@ impl Connection {
     async fn run_io(
         self: Arc<Self>,
         environment: Environment,
-        metrics: Arc<RpcMetrics>,
         stream: impl Future<Output = io::Result<(Box<dyn ByteStream>, PeerClock)>>,
     ) {
         let (stream, peer_clock) = match stream.await {
@@ -360,7 +363,6 @@ impl Connection {
         self.phase_changed.notify_waiters();
         let error = run_connection(
             &environment,
-            &metrics,
             stream,
             &self.state,
             false,

@@ -9,7 +9,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::Buf;
-use dunlin_core::{Environment, Error, MonotonicTime, Timestamp};
+use dunlin_core::{Environment, Error, Timestamp};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -17,7 +17,6 @@ use super::ByteStream;
 use super::frame::{
     Body, FrameKind, FrameParser, FrameQueue, Header, Message, WriteBatch, prepend_clock_frame,
 };
-use super::metrics::RpcMetrics;
 use super::peer_clock::{PeerClock, decode_time};
 
 /// Past this many queued bytes, a client refuses calls and a server stops reading.
@@ -58,8 +57,6 @@ pub(super) struct ConnectionState<T> {
     pub outbox: Outbox,
     /// Set by every read, and cleared by whoever watches for silence.
     pub has_received: bool,
-    /// Of the last read.
-    pub receive_time: Option<MonotonicTime>,
     pub peer_clock: PeerClock,
     pub calls: T,
 }
@@ -69,7 +66,6 @@ pub(super) struct ConnectionState<T> {
 /// size `admit_large_message` returns false is delivered with an empty body.
 pub(super) async fn run_connection<T>(
     environment: &Environment,
-    metrics: &RpcMetrics,
     mut stream: Box<dyn ByteStream>,
     state: &Mutex<ConnectionState<T>>,
     limits_reading: bool,
@@ -107,18 +103,15 @@ pub(super) async fn run_connection<T>(
                         "closed by the peer",
                     )));
                 }
-                let receive_time = environment.get_monotonic_time();
-                metrics.record_read(receive_time);
-                {
-                    let state = &mut *state.lock();
-                    (state.has_received, state.receive_time) = (true, Some(receive_time));
-                }
+                state.lock().has_received = true;
                 while let Some((header, body)) = parser.parse_message(&mut input).map_err(convert_error)? {
                     if let (FrameKind::Clock | FrameKind::Expired, Some(bytes)) =
                         (header.kind, body.last_chunk())
                     {
-                        state.lock().peer_clock =
-                            PeerClock { peer_time: decode_time(*bytes), arrival_time: receive_time };
+                        state.lock().peer_clock = PeerClock {
+                            peer_time: decode_time(*bytes),
+                            arrival_time: environment.get_monotonic_time(),
+                        };
                     }
                     match (header.kind, body.first_chunk()) {
                         (FrameKind::Clock, Some(bytes)) => {

@@ -1,10 +1,8 @@
-//! Calls and message bytes by RPC method, and the time of the last read. A node's calls to itself are not counted.
+//! Calls and message bytes by RPC method. A node's calls to itself are not counted.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
-use dunlin_core::{Environment, HashMap, MonotonicTime};
+use dunlin_core::{Environment, HashMap};
 use dunlin_protocol::Rpc;
 use parking_lot::RwLock;
 use prometheus_client::metrics::counter::Counter;
@@ -33,8 +31,6 @@ impl MethodCounters {
 pub(super) struct RpcMetrics {
     families: [CounterFamily; 3],
     methods: RwLock<HashMap<u16, Arc<MethodCounters>>>,
-    /// The last read of any connection, in nanoseconds of the monotonic clock.
-    receive_nanos: AtomicU64,
 }
 
 impl RpcMetrics {
@@ -45,15 +41,7 @@ impl RpcMetrics {
             ("rpc_received_bytes", "Bytes of requests and awaited responses from other nodes, after TLS"),
         ]
         .map(|(name, help)| environment.register_metric(name, help, CounterFamily::default()));
-        Self { families, methods: RwLock::default(), receive_nanos: AtomicU64::new(0) }
-    }
-
-    pub fn record_read(&self, time: MonotonicTime) {
-        self.receive_nanos.store(time.0.as_nanos() as u64, Ordering::Relaxed);
-    }
-
-    pub fn get_receive_time(&self) -> MonotonicTime {
-        MonotonicTime(Duration::from_nanos(self.receive_nanos.load(Ordering::Relaxed)))
+        Self { families, methods: RwLock::default() }
     }
 
     /// Returns `None` for a method that was never registered, so a peer cannot add series.

@@ -285,29 +285,24 @@ impl ServerState {
         let admit_request =
             |call_id, length| arriving_request.lock().admit_request(&self.large_requests, call_id, length);
         let take_memory = |header: Header| arriving_request.lock().take_memory(header.call_id);
-        let io = run_connection(
-            &self.environment,
-            &self.metrics,
-            stream,
-            connection,
-            true,
-            admit_request,
-            |header, body| match header.kind {
-                FrameKind::Request => self.handle_request(connection, header, &body, take_memory(header)),
-                FrameKind::Cancel => {
-                    drop((take_memory(header), connection.lock().calls.remove(&header.call_id)))
+        let io =
+            run_connection(&self.environment, stream, connection, true, admit_request, |header, body| {
+                match header.kind {
+                    FrameKind::Request => self.handle_request(connection, header, &body, take_memory(header)),
+                    FrameKind::Cancel => {
+                        drop((take_memory(header), connection.lock().calls.remove(&header.call_id)))
+                    }
+                    FrameKind::Ping => connection
+                        .lock()
+                        .outbox
+                        .send_message(Header::new(FrameKind::Pong, 0), Message::create_empty()),
+                    FrameKind::Response
+                    | FrameKind::Pong
+                    | FrameKind::Fragment
+                    | FrameKind::Clock
+                    | FrameKind::Expired => {}
                 }
-                FrameKind::Ping => connection
-                    .lock()
-                    .outbox
-                    .send_message(Header::new(FrameKind::Pong, 0), Message::create_empty()),
-                FrameKind::Response
-                | FrameKind::Pong
-                | FrameKind::Fragment
-                | FrameKind::Clock
-                | FrameKind::Expired => {}
-            },
-        );
+            });
         let mut io = std::pin::pin!(io);
         while self.environment.run_with_timeout(SILENCE_TIMEOUT, &mut io).await.is_none()
             && std::mem::take(&mut connection.lock().has_received)

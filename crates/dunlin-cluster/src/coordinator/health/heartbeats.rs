@@ -25,19 +25,6 @@ pub const MAX_STEADY_TIMEOUT: Duration = MAX_STEADY_GAP.saturating_mul(GAP_FACTO
 /// On a link with slower pings, a burst can hold up every response for longer than `MAX_STEADY_TIMEOUT`.
 const MAX_PING_DURATION: Duration = Duration::from_millis(100);
 
-/// An indexer's other traffic since its last heartbeat. A saturated link delays or drops that heartbeat, but keeps
-/// delivering some bytes. Each time is reduced by the overdue gap, so that the last bytes before a failure do not delay its
-/// detection.
-#[derive(Clone, Copy, Default)]
-pub struct Contacts {
-    /// The last arrival of its bytes at a peer, or of a peer's bytes at it.
-    pub peer_time: Option<ObservedTime>,
-    /// Whether such a peer has connected to it in time. Its link then has no queue, so `peer_time` stops advancing.
-    pub is_reachable: bool,
-    /// The last handshake of the leader with it.
-    pub leader_time: Option<ObservedTime>,
-}
-
 #[derive(Clone, Default)]
 pub struct HeartbeatHistory {
     /// The arrival of the last heartbeat, or else the time at which the member became known.
@@ -54,7 +41,8 @@ pub struct HeartbeatHistory {
     /// Since `arrival_time`: whether the leader has tried to connect to the member, and whether that failed at once.
     pub is_probed: bool,
     pub has_refused_connection: bool,
-    pub contacts: Contacts,
+    /// The leader's last handshake with the member during a silence.
+    pub handshake_time: Option<ObservedTime>,
     is_pinged: bool,
     /// `None` unless `is_pinged`, and the last ping took at most `MAX_PING_DURATION`.
     ping_response_time: Option<MonotonicTime>,
@@ -63,7 +51,7 @@ pub struct HeartbeatHistory {
 impl HeartbeatHistory {
     /// Lets silence count from `observed_time`, and keeps only the lengths of earlier gaps.
     pub fn restart_silence(&mut self, observed_time: ObservedTime) {
-        (self.observed_time, self.late_period, self.contacts) = (observed_time, None, Contacts::default());
+        (self.observed_time, self.late_period) = (observed_time, None);
         (self.is_probed, self.has_refused_connection, self.ping_response_time) = (false, false, None);
     }
 
@@ -79,7 +67,6 @@ impl HeartbeatHistory {
         observed_time: ObservedTime,
     ) {
         (self.observed_time, self.is_probed, self.has_refused_connection) = (observed_time, false, false);
-        self.contacts = Contacts::default();
         let gap = now - std::mem::replace(&mut self.arrival_time, now);
         if !std::mem::replace(&mut self.has_heartbeat, true) {
             return;

@@ -63,13 +63,19 @@ impl Observations {
         links
     }
 
-    /// Restarts the confirmation of the failed links that do not count, and forgets the results of old probes.
+    /// Restarts the confirmation of the failed links that do not count or that congestion may explain, and forgets the
+    /// results of old probes.
     pub(super) fn sample_links(&mut self) {
         let (now, failed_links) = (self.get_tick_time(), self.list_failed_links());
+        let is_congested = self.is_network_congested();
         for (&observer, row) in &mut self.members {
             row.links.retain(|&target, link| {
                 let is_reported = link.outcome == Outcome::Failed && row.member.role != Role::Coordinator;
-                if is_reported && !failed_links.contains_key(&(observer, target)) {
+                if is_reported
+                    && failed_links
+                        .get(&(observer, target))
+                        .is_none_or(|is_confirmed| is_congested && !is_confirmed)
+                {
                     link.time = now;
                 }
                 is_reported || now - link.time < super::MAX_TIMEOUT

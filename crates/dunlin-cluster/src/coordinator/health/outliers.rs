@@ -1,7 +1,7 @@
 //! Ejects the members that are much slower than their tier's median. `journal/outlier-ejection.md` has the measurements.
 //!
 //! Invariant: nobody is ejected while the others lack the CPU for its load, or, except for a stalled indexer, while the
-//! median is slow.
+//! median is slow or the network congested.
 
 use std::time::Duration;
 
@@ -166,6 +166,7 @@ impl Observations {
     /// Compares the last heartbeat of each working member of `role` with their medians.
     pub(super) fn sample_outliers(&mut self, role: Role) {
         let now = self.get_tick_time();
+        let is_congested = role == Role::Indexer && self.is_network_congested();
         let mut rows: Vec<_> = self.members.values_mut().filter(|row| row.member.role == role).collect();
         rows.iter_mut().for_each(|row| (row.outliers.outlier, row.outliers.cause) = (None, None));
         rows.retain(|row| {
@@ -174,7 +175,8 @@ impl Observations {
         let medians = SIGNALS
             .each_ref()
             .map(|signal| compute_median(rows.iter().filter_map(|row| (signal.get_value)(row))));
-        let is_tier_slow = SIGNALS.iter().zip(medians).any(|(signal, median)| median > signal.slow_value);
+        let is_tier_slow =
+            is_congested || SIGNALS.iter().zip(medians).any(|(signal, median)| median > signal.slow_value);
         let median_utilization = compute_median(rows.iter().map(|row| row.cpu_utilization));
         let median_timer_lag = compute_median(rows.iter().map(|row| row.outliers.timer_lag_seconds));
         let max_idle_utilization =

@@ -7,20 +7,16 @@ use crate::{Member, Role};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_PROBED_SEARCHER_COUNT: usize = 64;
-/// Of each role, the members that are asked whether they receive bytes from the suspected indexers.
-const CONTACT_OBSERVER_COUNT: usize = 16;
 
 pub enum Probe {
     /// Whether the member refuses a connection, as after the exit of its process.
     Connect(Member),
     /// Whether the member answers on its existing connection.
     Ping(Member),
+    /// Whether the member completes the handshake of a new connection.
+    Handshake(Member),
     /// Whether `observer` can connect to `target`.
     Indirect { observer: Member, target: Member },
-    /// Whether a new connection to the member completes its handshake, as when only its heartbeat's packets were lost.
-    Handshake(Member),
-    /// When `observer` last received a byte from each of `targets`.
-    Contact { observer: Member, targets: Vec<Member> },
 }
 
 impl Observations {
@@ -30,7 +26,7 @@ impl Observations {
         if now - round_time >= ROUND_INTERVAL {
             self.probe_round = (now, round_number + 1);
             probes.extend(self.plan_pings());
-            probes.extend(self.plan_contact_probes());
+            probes.extend(self.plan_handshakes());
             probes.extend(self.plan_searcher_probes(round_number));
         }
         probes
@@ -64,27 +60,11 @@ impl Observations {
         probes
     }
 
-    /// Looks for other traffic of the suspected indexers.
-    fn plan_contact_probes(&self) -> Vec<Probe> {
-        let suspects = self.list_role(Role::Indexer).filter(|row| {
-            self.is_suspect(row)
-                && self.measure_silence(row) <= MAX_TIMEOUT
-                && !row.heartbeats.has_refused_connection
-        });
-        let mut probes: Vec<_> = suspects.clone().map(|row| Probe::Handshake(row.member.clone())).collect();
-        let targets: Vec<_> = suspects
-            .filter(|row| !row.heartbeats.contacts.is_reachable)
-            .map(|row| row.member.clone())
-            .collect();
-        for role in [Role::Indexer, Role::Searcher].into_iter().filter(|_| !targets.is_empty()) {
-            let observers =
-                self.list_role(role).filter(|row| !self.is_suspect(row)).take(CONTACT_OBSERVER_COUNT);
-            probes.extend(
-                observers
-                    .map(|row| Probe::Contact { observer: row.member.clone(), targets: targets.clone() }),
-            );
-        }
-        probes
+    fn plan_handshakes(&self) -> impl Iterator<Item = Probe> {
+        (self.list_role(Role::Indexer))
+            .filter(|row| self.is_suspect(row) && !row.heartbeats.has_refused_connection)
+            .filter(|row| self.measure_silence(row) <= MAX_TIMEOUT)
+            .map(|row| Probe::Handshake(row.member.clone()))
     }
 
     /// Pings shorten the raised timeout of an indexer while most others are steady, so that a false failover cannot

@@ -2,8 +2,8 @@
 //!
 //! A false failover is costly: successors replay a log and warm segments, which can make them miss their own
 //! heartbeats. So an indexer's timeout is 1 s only while heartbeats are on time. It grows with recent delays, and
-//! after a failover. `journal/overload.md` has the collapse that this prevents. For up to `MAX_TIMEOUT`, its other
-//! traffic counts like heartbeats (`journal/saturated-links.md`).
+//! after a failover. `journal/overload.md` has the collapse that this prevents. On a saturated link, retransmissions can
+//! stall the heartbeats' connection, so for up to `MAX_TIMEOUT` a new connection counts too (`journal/saturated-links.md`).
 //!
 //! Invariants: a member fails only if the fault is not the leader's, and its work has somewhere to go. An indexer fails
 //! only while the record is fresh, since the leader may otherwise be deposed, and in a store outage no successor
@@ -11,9 +11,7 @@
 
 use std::time::Duration;
 
-use dunlin_core::{MonotonicTime, NodeId};
-
-use super::clock::{MAX_CONTACT_GAP, ObservedTime};
+use super::clock::MAX_CONTACT_GAP;
 use super::heartbeats::{GAP_FACTOR, HeartbeatHistory, MAX_STEADY_TIMEOUT, MAX_TIMEOUT};
 use super::{
     Decision, Health, MemberObservations, Observations, Outcome, TICK_INTERVAL, compute_outlier_limit,
@@ -72,53 +70,12 @@ impl Observations {
     }
 
     pub fn has_timed_out(&self, row: &MemberObservations) -> bool {
-        let (silence, contacts) = (self.measure_silence(row), row.heartbeats.contacts);
-        let contact_time = contacts.peer_time.max(contacts.leader_time).filter(|_| silence <= MAX_TIMEOUT);
-        self.compute_suspicion(
-            row,
-            contact_time.map_or(silence, |time| silence.min(self.clock.get_time() - time)),
-        ) > 1.0
-    }
-
-    /// Records that bytes passed between the indexer `id` and a peer at `receive_time`. Returns whether that is the
-    /// newest such contact.
-    pub fn record_peer_contact(
-        &mut self,
-        id: NodeId,
-        receive_time: MonotonicTime,
-        now: MonotonicTime,
-    ) -> bool {
-        let time = self.compute_contact_time(now) - (now - receive_time);
-        let Some(history) = self.members.get_mut(&id).map(|row| &mut row.heartbeats) else { return false };
-        let contacts = &mut history.contacts;
-        let is_newest = !contacts.is_reachable && time > contacts.peer_time.unwrap_or(history.observed_time);
-        if is_newest {
-            contacts.peer_time = Some(time);
+        let mut silence = self.measure_silence(row);
+        if let Some(time) = row.heartbeats.handshake_time.filter(|_| silence <= MAX_TIMEOUT) {
+            // The last heartbeat before a failure is up to a hold time old, so a handshake counts as that old too.
+            silence = silence.min(self.clock.get_time() - time + row.member.role.get_hold_time());
         }
-        is_newest
-    }
-
-    /// Records that a peer which receives bytes from the indexer `id` has also connected to it in time.
-    pub fn record_peer_connection(&mut self, id: NodeId) {
-        let Some(row) = self.members.get(&id).filter(|row| row.heartbeats.contacts.peer_time.is_some())
-        else {
-            return;
-        };
-        // After a silence of a whole timeout the queue may just have drained, with the heartbeat yet to be retransmitted.
-        let was_congested = self.compute_suspicion(row, self.measure_silence(row)) > 1.0;
-        self.members.entry(id).and_modify(|row| {
-            row.heartbeats.contacts.is_reachable = true;
-            row.heartbeats.contacts.peer_time.take_if(|_| !was_congested);
-        });
-    }
-
-    pub fn record_handshake(&mut self, id: NodeId, now: MonotonicTime) {
-        let time = self.compute_contact_time(now);
-        self.members.entry(id).and_modify(|row| row.heartbeats.contacts.leader_time = Some(time));
-    }
-
-    fn compute_contact_time(&self, now: MonotonicTime) -> ObservedTime {
-        self.clock.compute_time(now) - Role::Indexer.get_overdue_gap()
+        self.compute_suspicion(row, silence) > 1.0
     }
 
     /// Whether `row` has sent a heartbeat so long after the last one of `silent_row` that it lacks that member's fault.

@@ -15,6 +15,7 @@ struct Model {
     requests: Vec<HeartbeatRequest>,
     millis: u64,
     answers_pings: bool,
+    completes_handshakes: bool,
     removed_indexes: Vec<usize>,
 }
 
@@ -48,6 +49,7 @@ impl Model {
             requests: roles.iter().enumerate().map(create_request).collect(),
             millis: 0,
             answers_pings: false,
+            completes_handshakes: false,
             removed_indexes: Vec::new(),
         };
         model.run_for(3_000, is_on_time);
@@ -87,8 +89,14 @@ impl Model {
             self.observations.renewal_time = now;
             self.observations.record_tick(now);
             for probe in self.observations.plan_probes() {
-                if let (Probe::Ping(member), true) = (probe, self.answers_pings) {
-                    self.observations.record_ping_response(member.id, now, now);
+                match probe {
+                    Probe::Ping(member) if self.answers_pings => {
+                        self.observations.record_ping_response(member.id, now, now)
+                    }
+                    Probe::Handshake(member) if self.completes_handshakes => {
+                        self.observations.record_handshake(member.id, now)
+                    }
+                    _ => {}
                 }
             }
             let mut decision = decide_health(&self.observations, &self.state);
@@ -198,6 +206,40 @@ fn pings_tell_a_pause_from_a_queue_and_are_suspended_after_a_short_pause() {
     run_queued(&mut model, 30_000, true);
     assert_eq!(model.removed_indexes, [0]);
     assert_eq!(model.measure_timeout(1), 1_250);
+}
+
+#[test]
+fn handshakes_keep_a_silent_indexer_for_at_most_the_longest_timeout_and_delay_no_failover() {
+    let mut model = Model::create_small();
+    model.completes_handshakes = true;
+    assert_eq!(model.measure_timeout(1), MAX_TIMEOUT.as_millis() as u64 + TICK_MILLIS);
+    let timeout_millis = Model::create_small().measure_timeout(1);
+    for silence_millis in (2_000..2_200).step_by(TICK_MILLIS as usize) {
+        let mut model = Model::create_small();
+        model.completes_handshakes = true;
+        model.run_for(silence_millis, |index, _| index > 0);
+        assert!(model.removed_indexes.is_empty());
+        model.completes_handshakes = false;
+        assert!(model.measure_timeout(1) <= timeout_millis - 200);
+    }
+}
+
+#[test]
+fn failed_link_is_confirmed_only_while_most_indexers_are_on_time_or_busy() {
+    let is_late = |_, millis: u64| millis.is_multiple_of(400);
+    let create_model = |cpu_utilization| {
+        let mut model = Model::create_tier(Role::Indexer, 3, cpu_utilization);
+        model.requests[0].unreachable_indexers.push(NodeId(1));
+        model.run_for(20_000, is_late);
+        model
+    };
+    assert_eq!(create_model(0.9).list_quarantines(), [(0, QuarantineCause::Links)]);
+    let mut model = create_model(0.2);
+    assert_eq!(model.list_quarantines(), []);
+    model.run_for(6_000, is_on_time);
+    assert_eq!(model.list_quarantines(), [(0, QuarantineCause::Links)]);
+    model.run_for(60_000, is_late);
+    assert_eq!(model.list_quarantines(), [(0, QuarantineCause::Links)]);
 }
 
 #[test]
