@@ -12,6 +12,7 @@ use std::time::Duration;
 use dunlin_core::NodeId;
 
 use super::{Decision, MemberObservations, Observations, Outcome};
+use crate::coordinator::placement::BUSY_UTILIZATION;
 use crate::{QuarantineCause, Role};
 
 /// A link has failed once it has been reported for this long. The other observers' probes take less.
@@ -31,6 +32,17 @@ pub struct LinkFailures {
 }
 
 impl Observations {
+    /// Whether the heartbeats of most indexers arrive, but late although they have spare CPU, as on saturated links.
+    pub(super) fn is_network_congested(&self) -> bool {
+        let indexers = self.list_role(Role::Indexer);
+        let is_delayed = |row: &&MemberObservations| {
+            self.is_late(row)
+                && self.measure_heartbeat_age(row) < REPORT_LIFETIME
+                && row.cpu_utilization <= BUSY_UTILIZATION
+        };
+        2 * indexers.clone().filter(is_delayed).count() > indexers.count()
+    }
+
     /// Without a fresh record no shard can move, so a quarantined indexer would only lose its clients.
     fn can_count_links(&self, row: &MemberObservations) -> bool {
         self.is_record_fresh()

@@ -160,14 +160,6 @@ impl Observations {
         row.heartbeats.is_late(row.member.role, self.clock.get_time())
     }
 
-    /// Whether most indexers are late although they have spare CPU, as when their links are saturated.
-    pub(super) fn is_network_congested(&self) -> bool {
-        let indexers = self.list_role(Role::Indexer);
-        let is_delayed =
-            |row: &&MemberObservations| self.is_late(row) && row.cpu_utilization <= BUSY_UTILIZATION;
-        2 * indexers.clone().filter(is_delayed).count() > indexers.count()
-    }
-
     /// Whether every other node is overdue, but not yet for `ISOLATION_TIMEOUT`.
     pub fn is_briefly_isolated(&self) -> bool {
         (Role::Coordinator.get_overdue_gap()..ISOLATION_TIMEOUT)
