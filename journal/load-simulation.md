@@ -15,7 +15,7 @@ cluster. A run that shows them takes 45 to 550 core-hours. The simulation could 
 We built the second. Query execution was 3% of the searchers' CPU at half size, so it is the cheapest cost to leave out. The costs come from the runs on separate
 machines: 0.1 ms per message and 20 ns per byte at each end, and 125 MB/s per direction. The 10 µs per poll and the job costs are guesses.
 
-A link is a first-in, first-out queue, but a flow puts only 128 KiB into it at a time. Without that, a heartbeat would wait behind a whole 16 MiB upload, which TCP does not do.
+A link is a first-in, first-out queue, but a flow puts only a millisecond of data into it at a time, 128 KiB at 125 MB/s. Without that, a heartbeat would wait behind a whole 16 MiB upload, which TCP does not do.
 
 ## Check against real machines
 
