@@ -81,8 +81,9 @@ const QUEUE_DELAY_LIFETIME: Duration = Duration::from_millis(200);
 const STANDING_QUEUE_PERIOD: Duration = Duration::from_secs(4);
 const SHORT_QUEUE_DELAY: Duration = Duration::from_millis(30);
 const STANDING_COUNT_PER_CORE: usize = 64;
-/// From this delay on, that limit starts as soon as the queue keeps growing.
-const GROWING_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// Roots bound their calls, so the queue for the cores is empty at times even in an overload. They count as congested
+/// for this long after it was not short.
+const CONGESTION_PERIOD: Duration = Duration::from_millis(500);
 /// That limit admits this many searches of each tenant and priority, so that no priority starves.
 const MIN_STANDING_COUNT_PER_CORE: usize = 4;
 /// A search that has waited longer than this is refused only if it is a scan.
@@ -174,6 +175,7 @@ struct State {
     next_waiter_number: u64,
     time_since_yield: Duration,
     overload: OverloadDetector,
+    congestion_end_time: MonotonicTime,
     /// The searches that were lately admitted behind others, by tenant and in total.
     recent_counts: HashMap<u64, usize>,
     recent_count: usize,
@@ -417,17 +419,17 @@ impl Scheduler {
         (tenant, priority): (u64, SearchPriority),
         now: MonotonicTime,
     ) -> Result<()> {
-        let (is_blocked, delay) = (self.is_mostly_blocked(state), state.get_total_delay(now));
-        let is_growing = state.overload.record_arrival(
-            state.admitted_count,
-            !is_blocked && delay >= SHORT_QUEUE_DELAY,
-            now,
-        );
+        let is_blocked = self.is_mostly_blocked(state);
+        if !is_blocked && state.get_total_delay(now) >= SHORT_QUEUE_DELAY {
+            state.congestion_end_time = now + CONGESTION_PERIOD;
+        }
+        let is_congested = now < state.congestion_end_time;
+        let is_growing = state.overload.record_arrival(state.admitted_count, is_congested, now);
         let lane = &state.lanes[Lane::Inline as usize];
         let is_overloaded = state.overload.is_overloaded(now)
-            || is_growing && delay >= GROWING_QUEUE_DELAY
+            || is_growing
             || lane.queue_delay.1 - lane.short_queue_time > STANDING_QUEUE_PERIOD;
-        if is_blocked || !is_overloaded {
+        if is_blocked && !is_congested || !is_overloaded {
             return Ok(());
         }
         let core_count = self.environment.get_core_count();
@@ -521,7 +523,7 @@ impl Scheduler {
 
     /// Whether searches have lately waited for a core.
     pub fn is_congested(&self) -> bool {
-        self.state.lock().get_total_delay(self.environment.get_monotonic_time()) >= SHORT_QUEUE_DELAY
+        self.environment.get_monotonic_time() < self.state.lock().congestion_end_time
     }
 
     pub fn get_queue_state(&self) -> QueueState {

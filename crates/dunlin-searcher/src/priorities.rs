@@ -20,7 +20,7 @@ use crate::units::mix_hashes;
 /// Longer than the refresh interval of most dashboards and alerts.
 const REPEAT_PERIOD: Duration = Duration::from_secs(360);
 /// The CPU time that a search takes outside its slots, for its messages and its JSON.
-const FIXED_COST: Duration = Duration::from_micros(200);
+pub(crate) const FIXED_COST: Duration = Duration::from_micros(200);
 /// The weight of one search in a moving average.
 const SMOOTHING: f32 = 1.0 / 64.0;
 

@@ -19,7 +19,7 @@ use crate::messages::{RootRequest, RootResponse, RootTarget};
 use crate::node::SearcherNode;
 use crate::peers::Peers;
 use crate::peers::Reply;
-use crate::priorities::SearchEstimate;
+use crate::priorities::{FIXED_COST, SearchEstimate};
 use crate::routing::{compute_routing_key, compute_search_id, compute_time_range};
 use crate::running::SearchTask;
 use crate::units::compute_shard_unit;
@@ -133,6 +133,8 @@ impl SearcherNode {
         let estimate = self.estimate_search(&indexes, &call.request);
         let demand = &self.peers.membership.get_demand_meters().searches;
         demand.record_offer(if call.is_repeated_attempt { 0.0 } else { estimate.cost_seconds });
+        // Even a refusal uses this much of the CPU time from which the demand is extrapolated.
+        demand.record_completion(FIXED_COST.as_secs_f32());
         let (abort_handle, abort_registration) = AbortHandle::new_pair();
         let task = &Arc::new(SearchTask {
             ticket: self
@@ -199,7 +201,7 @@ impl SearcherNode {
             );
         }
         if !matches!(&result, Err(error) if error.kind.is_transient()) {
-            demand.record_completion(estimate.cost_seconds);
+            demand.record_completion(estimate.cost_seconds - FIXED_COST.as_secs_f32());
         }
         result
     }

@@ -145,7 +145,7 @@ fn recommend_count(nodes: &[NodeSample], demand_ratio: f32, base_count: u32) -> 
         || utilization > SATURATED_UTILIZATION;
     // Queues on idle nodes are waiting for the store or for one hot shard, which more nodes would not help.
     let (count, reason) = if is_saturated && utilization >= SCALE_IN_UTILIZATION {
-        let growth = utilization.max(TARGET_UTILIZATION) / TARGET_UTILIZATION * demand_ratio;
+        let growth = utilization / TARGET_UTILIZATION * demand_ratio;
         let count = (ready_count * growth.clamp(SATURATED_GROWTH.0, SATURATED_GROWTH.1)).ceil() as u32;
         let unanswered_percent = 100.0 * (1.0 - 1.0 / demand_ratio);
         (
