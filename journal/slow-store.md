@@ -21,11 +21,26 @@ before it, since neither response is used until it ends. After a pause or 6 s of
 
 **Rejected**, from the design: a silence threshold that follows the last latency. It would hide a bucket that is replaced just after a stall.
 
+## The first seconds
+
+Requests that arrived about 2 s after the store had become 3 s slower failed: searches after 8 s without a view, and bulks with 429 or 503. The same brownout, counted from its start, with development builds:
+
+| Change, added to the rows above | Onsets with a failure | Slowest bulk |
+|---|---|--:|
+| None | Searches failed in the one run, and in two of three earlier ones | 8.6 s |
+| A view that needs a refresh confirms the lease at its arrival, as other views did. It had waited for a further probe before and after each refresh, 1.4 s each. | No search in 3; three bulks in 1 of 3 | 9.2 s |
+| The guard reads the leader record after 0.5 s of silence, and accepts that read if the silence becomes a stall | 0 of 5, and 0 of 2 at 2 s with 10% errors | 7.1 s |
+
+The guard had started its read when it detected the stall. One late response moves that detection to 3 s, so it held everything for 6.3 s, and admission gives up after 4 s. A read from within the same silence is as good:
+either can be fooled only by a response of the old bucket that is delayed across the whole replacement. After a pause or 6 s of silence, the early read is ignored.
+
+The health was red because one flag meant both "move my shards if I am the only one" and "my shards are not served". A second flag now says that probes are answered within 4.25 s, half of a write's timeout.
+
 ## Cost and limits
 
 - A store that hangs holds up to 320 probes per indexer instead of 120.
-- A sudden rise to latency L stalls requests once, for 2 s + L.
-- An indexer still reports a probe of over 1.8 s as a lost store, so that a single slow indexer loses its shards. The health is therefore red.
+- A sudden rise to latency L stalls requests once, for about 0.7 s + L.
+- An indexer still reports a probe of over 1.8 s as a lost store, so that a single slow indexer loses its shards.
 - In the simulation's `store-slow`, before the last change, 3 to 14 of about 50 bulks failed in each of 5 seeds. The sampled failures waited for a catalog change.
 - That scenario requires two thirds to succeed, and failed in 2 of 20 seeds. With the lease confirmed while an index is created, it fails in 1 of 20 (seed 2), which is within noise.
   A bulk to a new index waited for the preceding catalog batch, its own, and its log slot: up to 9.6 s.

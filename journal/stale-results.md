@@ -37,7 +37,8 @@ The target of 250 ms has not been measured in an outage of 10 minutes, or at pea
 The simulation sends a fifth of its searches with the option. It checks the permission, and that a stale part is the state at one sequence number: no lower than its age and the
 sent token require, and no higher than the returned token.
 
+Removing each of the four `stale-*` safety rules is caught: the permission by seed 0, the token and the age by seed 22, and the label by seed 828.
+
 ## Limits
 
 - A search of 64 indexes or more has no cached fallback, since a cached set can lack buffered rows. It omits a silent owner's shards.
-- When the store suddenly slows by 2 to 3 s, single requests of the first 2 s failed in two of three runs: a bulk with 429, and searches after 8 s without a view. The cause is not known.

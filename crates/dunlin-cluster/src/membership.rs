@@ -317,9 +317,10 @@ impl Membership {
         if local.unavailable_stores.is_empty() { local.active_shard_count } else { 0 }
     }
 
-    /// [`LoadReport::is_store_unreachable`] of this node's last report.
+    /// [`LoadReport::is_store_unreachable`] of this node's last report, unless the store is only slow.
     pub fn is_store_unreachable(&self) -> bool {
-        self.link.local.lock().load.is_store_unreachable
+        let load = &self.link.local.lock().load;
+        load.is_store_unreachable && !load.is_store_slow
     }
 
     /// [`Member::is_slow`] of this node. It expires after `QUARANTINE_LIFETIME` without a leader.
@@ -693,6 +694,7 @@ impl Link {
                 delays: self.delay_meter.get_delays(),
                 load: LoadReport {
                     is_store_unreachable: load.is_store_unreachable || !unreachable_stores.is_empty(),
+                    is_store_slow: load.is_store_slow && unreachable_stores.is_empty(),
                     search_demand: self.demand_meters.searches.take_sample(send_time),
                     write_demand: self.demand_meters.writes.take_sample(send_time),
                     ..load.clone()

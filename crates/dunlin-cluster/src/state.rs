@@ -252,6 +252,8 @@ pub struct LoadReport {
     /// Indexers: no store request has succeeded for about 2 s, although some were sent, or `has_failing_uploads` holds.
     /// A searcher's membership sets it after a failed probe.
     pub is_store_unreachable: bool,
+    /// Indexers: `is_store_unreachable` holds only because probes take over 2 s. Requests still succeed.
+    pub is_store_slow: bool,
     /// Indexers: the store has throttled a probe in the last 2 s.
     pub is_store_throttling: bool,
     /// Indexers: reads succeed, but every upload of log slots, of data objects or of heads has failed for some seconds.

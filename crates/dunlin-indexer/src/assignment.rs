@@ -30,6 +30,8 @@ const REASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// each store is exempt from that interval.
 const SLOW_STRIPE_TIMEOUT: Duration = Duration::from_secs(3);
 const STREAM_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(60);
+/// A write can wait for two uploads, so on a slower store it exceeds its timeout.
+const MAX_SLOW_PROBE_AGE: Duration = dunlin_core::limits::WRITE_TIMEOUT.checked_div(2).unwrap();
 /// The least time between empty slots that only test whether uploads succeed.
 const UPLOAD_TEST_INTERVAL: Duration = Duration::from_millis(400);
 /// Uploads are tested once an assigned shard has not been served for this long, since a claim needs them.
@@ -361,6 +363,10 @@ impl Supervisor {
             shard_epochs,
             loading_shards,
             is_store_unreachable: has_failing_probes || has_failing_uploads,
+            is_store_slow: has_failing_probes
+                && !has_failing_uploads
+                && now - self.log.get_last_response_time() < STORE_OUTAGE_THRESHOLD
+                && now - self.log.get_last_confirmation_time() < MAX_SLOW_PROBE_AGE,
             has_failing_uploads: !has_failing_probes && has_failing_uploads,
             are_deletes_rejected: node.store.are_deletes_rejected(),
             has_untested_uploads: are_uploads_accepted.is_none(),

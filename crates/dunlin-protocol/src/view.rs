@@ -2,7 +2,7 @@
 //!
 //! Invariants: a shard has one visible sequence number, which never decreases, even across owners. A view
 //! holds exactly the operations up to it, for every requested index. The objects that a view names stay
-//! in the store for `limits::VIEW_LEASE` after the response, an `Unchanged` one included.
+//! in the store for `limits::VIEW_LEASE` after the request, even if the response is `Unchanged`.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -374,7 +374,20 @@ async fn run_slow_store(run: &Run) {
     cluster.store.faults.lock().extra_latency = Duration::from_secs(3);
     executor.sleep_seconds(10.0).await;
     let start_time = executor.get_time();
-    executor.sleep_seconds(50.0).await;
+    let mut max_active_count = 0;
+    for _ in 0..50 {
+        executor.sleep_seconds(1.0).await;
+        let memberships =
+            cluster.list_nodes(Some(Role::Indexer)).into_iter().filter_map(|node| node.membership);
+        let active_count = memberships.map(|membership| membership.get_active_shard_count()).min();
+        max_active_count = max_active_count.max(active_count.unwrap_or(0));
+    }
+    if max_active_count < cluster.get_state().map_or(1, |state| state.get_shard_count()) {
+        run.add_violation(format_violation!(
+            Progress,
+            "on a slow store, at most {max_active_count} shards were active"
+        ));
+    }
     for kind in [Bulk { waits_until_visible: false }, Get, Search] {
         let history = run.workload.history.lock();
         let requests = history

@@ -3,7 +3,8 @@
 //! A log upload succeeds in any bucket, and a restored head may refer to objects that the indexer is about to delete.
 //! Invariant: after such an interruption no request is sent, and no response is delivered, until a later read of the
 //! leader record has confirmed the [`Lineage`]. Reads are sent during a mere stall, and only their responses wait.
-//! Without an interruption it adds no request. If only one of several stores
+//! A stall begins with its silence, so a read from before its detection can end it. While the store responds, the guard
+//! adds no request. If only one of several stores
 //! was down, that holds for the requests to that store, so the log outlasts an outage of the record's store.
 //! Any of several stores may have been moved meanwhile, so its requests also wait for [`StoreGenerations`].
 
@@ -20,6 +21,7 @@ use dunlin_store::{
     BackendError, BackendResult, ETag, InterruptionKind, KeySelection, ListPage, PutCondition, StoreAccess,
     StoreBackend, StoreGenerations, StoredObject,
 };
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -29,6 +31,8 @@ use super::Lineage;
 const MIN_PAUSE_DURATION: Duration = Duration::from_millis(700);
 /// Every store was down if none has responded for this long.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(2);
+/// After this silence the record is read in advance, so that a store that has become slow is confirmed a read sooner.
+const EARLY_READ_DELAY: Duration = Duration::from_millis(500);
 /// A longer outage of every store may include a move: a copy, an election timeout on it, and an indexer's start.
 const MAX_STALL_DURATION: Duration = Duration::from_secs(6);
 /// One store was down if it has not responded for this long and a connection to it has failed, as when it restarts.
@@ -52,6 +56,8 @@ struct GuardState {
     response_time: MonotonicTime,
     /// When an interruption was detected, until a read that started no earlier confirms the lineage.
     interruption_time: Option<MonotonicTime>,
+    /// The last response before that.
+    silence_start_time: MonotonicTime,
     /// The highest kind that this interruption included.
     interruption_kind: InterruptionKind,
     /// By index in `--store`.
@@ -73,7 +79,9 @@ impl GuardState {
         if now - std::mem::replace(&mut self.activity_time, now) > MIN_PAUSE_DURATION {
             (self.interruption_time, self.interruption_kind) = (Some(now), InterruptionKind::Pause);
         } else if now - self.response_time > MIN_OUTAGE_DURATION {
-            self.interruption_time.get_or_insert(now);
+            if self.interruption_time.is_none() {
+                (self.interruption_time, self.silence_start_time) = (Some(now), self.response_time);
+            }
             if now - self.response_time > MAX_STALL_DURATION {
                 self.interruption_kind = self.interruption_kind.max(InterruptionKind::LongOutage);
             }
@@ -131,6 +139,46 @@ impl Lineage {
 
 impl GuardedBackend {
     async fn run_request<T>(
+        &self,
+        keys: KeySelection<'_>,
+        access: StoreAccess,
+        request: impl Future<Output = BackendResult<T>>,
+    ) -> BackendResult<T> {
+        let mut early_read = self.start_early_read();
+        let mut request = std::pin::pin!(self.run_guarded_request(keys, access, request));
+        if let Some(early_read) = &mut early_read {
+            tokio::select! {
+                biased;
+                result = &mut request => return result,
+                () = early_read => {}
+            }
+        }
+        request.await
+    }
+
+    /// Returns a read of the record if the store is silent, but not yet for `MIN_OUTAGE_DURATION`. It has an effect only
+    /// if that silence has become a stall by its end.
+    fn start_early_read(&self) -> Option<BoxFuture<'_, ()>> {
+        let (mut state, start_time) = (self.state.lock(), self.environment.get_monotonic_time());
+        let silence = start_time - state.response_time;
+        if !(EARLY_READ_DELAY..MIN_OUTAGE_DURATION).contains(&silence) || start_time < state.next_read_time {
+            return None;
+        }
+        state.next_read_time = start_time + READ_INTERVAL;
+        Some(Box::pin(async move {
+            let result = self.check_record().await;
+            let (mut state, now) = (self.state.lock(), self.environment.get_monotonic_time());
+            state.record_activity(now);
+            let is_stall =
+                state.interruption_time.is_some() && state.interruption_kind == InterruptionKind::Stall;
+            if result.is_ok() && is_stall && start_time > state.silence_start_time {
+                state.interruption_time = Some(start_time);
+                self.record_read(&mut state, start_time, result);
+            }
+        }))
+    }
+
+    async fn run_guarded_request<T>(
         &self,
         keys: KeySelection<'_>,
         access: StoreAccess,
@@ -228,17 +276,25 @@ impl GuardedBackend {
         }
     }
 
-    async fn confirm_lineage(&self, start_time: MonotonicTime) {
+    async fn check_record(&self) -> BackendResult<()> {
         let known_version = self.lineage.get_known_version();
         let object = match self.backend.get_object(COORDINATOR_KEY, None).await {
             Err(BackendError::NotFound) => Ok(None),
             result => result.map(Some),
         };
-        let result = object.and_then(|object| {
+        object.and_then(|object| {
             let result = self.lineage.check_object(known_version, object);
-            result.map_err(|error| BackendError::Unreachable(error.message))
-        });
-        let (mut state, now) = (self.state.lock(), self.environment.get_monotonic_time());
+            result.map(drop).map_err(|error| BackendError::Unreachable(error.message))
+        })
+    }
+
+    async fn confirm_lineage(&self, start_time: MonotonicTime) {
+        let result = self.check_record().await;
+        self.record_read(&mut self.state.lock(), start_time, result);
+    }
+
+    fn record_read(&self, state: &mut GuardState, start_time: MonotonicTime, result: BackendResult<()>) {
+        let now = self.environment.get_monotonic_time();
         state.record_activity(now);
         state.read_error = result.err();
         if state.read_error.is_none() {

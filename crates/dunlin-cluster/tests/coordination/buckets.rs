@@ -6,7 +6,9 @@ use std::time::Duration;
 use dunlin_cluster::*;
 use dunlin_core::ErrorKind;
 use dunlin_store::layout::COORDINATOR_KEY;
-use dunlin_store::{BackendError, MemoryBackend, PutCondition, StoreBackend, StoreGenerations};
+use dunlin_store::{
+    BackendError, LatencyProfile, MemoryBackend, PutCondition, StoreBackend, StoreGenerations,
+};
 use futures::FutureExt;
 
 use crate::fixture::{TestCluster, TestNode};
@@ -156,6 +158,44 @@ async fn guarded_backend_sends_nothing_to_a_bucket_that_was_restored_during_a_pa
     assert!(matches!(put_object("after-restore").await, Err(BackendError::Unreachable(_))));
     assert_eq!(bucket.get_object("after-restore", None).await, Err(BackendError::NotFound));
     assert!(has_diverged(indexer));
+}
+
+#[tokio::test(start_paused = true)]
+async fn guarded_backend_ends_a_stall_with_a_read_from_its_start() {
+    for is_restored in [false, true] {
+        let (cluster, nodes) = start_cluster().await;
+        let (bucket, backup, indexer) = (MemoryBackend::new(), MemoryBackend::new(), &nodes.indexers[0]);
+        let (environment, latency) = (&indexer.environment, Duration::from_secs(3));
+        let profile =
+            LatencyProfile { minimum: latency, maximum: latency, stall_probability: 0.0, stall: latency };
+        let guarded = indexer.membership.get_lineage().guard_backend(
+            environment,
+            Arc::new(cluster.backend.with_latency(environment.clone(), profile)),
+            Arc::new(StoreGenerations::new(environment, &bucket)),
+        );
+        copy_leader_record(&cluster.backend, &backup).await;
+        let probe_store = async |number: u32| {
+            environment.sleep(Duration::from_millis(200) * number).await;
+            let response = environment.run_with_timeout(3 * latency, guarded.get_object("seal", None));
+            let start_time = environment.get_monotonic_time();
+            (response.await == Some(Err(BackendError::NotFound)))
+                .then(|| environment.get_monotonic_time() - start_time)
+        };
+        let restore_bucket = async {
+            environment.sleep(Duration::from_millis(23_200)).await;
+            if is_restored {
+                copy_leader_record(&backup, &cluster.backend).await;
+            }
+        };
+        // No probe starts from 20 to 23 s, so no response arrives from 23 to 26 s.
+        let probes = futures::future::join_all((0..=100).chain(115..150).map(probe_store));
+        let (durations, ()) = tokio::join!(probes, restore_bucket);
+        assert_eq!((durations[100].is_some(), has_diverged(indexer)), (true, is_restored));
+        match is_restored {
+            true => assert!(durations[101..].iter().all(Option::is_none), "{durations:?}"),
+            false => assert!(durations[101].unwrap() < latency + Duration::from_secs(1), "{durations:?}"),
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -85,7 +85,7 @@ impl Shard {
             }
             let view = self.prepare_set_view(request, check).await?;
             // As in `refresh_view`.
-            self.confirm_lease_at(self.node.get_time()).await.map(|()| view)
+            self.confirm_lease_at(arrival_time).await.map(|()| view)
         };
         let stale_view = async {
             self.reveal_stale_sequence(check.minimum_sequence).await?;

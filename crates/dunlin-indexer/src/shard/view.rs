@@ -54,7 +54,7 @@ impl Shard {
             is_visible
         };
         match is_visible {
-            true => Box::pin(self.refresh_view(&request.indexes)).await,
+            true => Box::pin(self.refresh_view(&request.indexes, now)).await,
             false => Box::pin(self.get_newest_view(request, now)).await,
         }
     }
@@ -99,8 +99,8 @@ impl Shard {
     ) -> Result<ShardView> {
         self.reveal_sequence(request.minimum_sequence, arrival_time).await?;
         match request.requirement {
-            ViewRequirement::Committed => self.get_committed_view(&request.indexes).await,
-            _ => self.refresh_view(&request.indexes).await,
+            ViewRequirement::Committed => self.get_committed_view(&request.indexes, arrival_time).await,
+            _ => self.refresh_view(&request.indexes, arrival_time).await,
         }
     }
 
@@ -119,11 +119,16 @@ impl Shard {
     }
 
     /// The view at the visible sequence number, after refreshing the indexes that lag behind it.
-    async fn refresh_view(self: &Arc<Self>, requests: &[IndexViewRequest]) -> Result<ShardView> {
+    async fn refresh_view(
+        self: &Arc<Self>,
+        requests: &[IndexViewRequest],
+        arrival_time: MonotonicTime,
+    ) -> Result<ShardView> {
         loop {
             let result = self.views.lock().create_view(requests);
-            // The view's lease on objects counts from a time at which this node served the shard.
-            self.confirm_lease_at(self.node.get_time()).await?;
+            // The view's lease on objects counts from `arrival_time`, at which this node served the shard. On a slow
+            // store, a later time would need another probe in each iteration.
+            self.confirm_lease_at(arrival_time).await?;
             let stale_indexes = match result {
                 Ok(view) => return Ok(view),
                 Err(stale_indexes) => stale_indexes,
@@ -134,14 +139,18 @@ impl Shard {
     }
 
     /// Takes a view, has its fresh segments uploaded, and returns it with their new locations.
-    async fn get_committed_view(self: &Arc<Self>, requests: &[IndexViewRequest]) -> Result<ShardView> {
+    async fn get_committed_view(
+        self: &Arc<Self>,
+        requests: &[IndexViewRequest],
+        arrival_time: MonotonicTime,
+    ) -> Result<ShardView> {
         let history = self.wait_for_history().await?;
         let requests: Vec<_> = requests
             .iter()
             .map(|request| IndexViewRequest { known_version: None, ..request.clone() })
             .collect();
         let (mut view, uploads) = loop {
-            self.refresh_view(&requests).await?;
+            self.refresh_view(&requests, arrival_time).await?;
             let state = self.lock_served_state()?;
             let Ok(view) = self.views.lock().create_view(&requests) else { continue };
             let mut uploads = HashMap::default();

@@ -182,3 +182,17 @@ async fn one_tenants_slow_builds_delay_only_its_own_views() {
     cluster.assert_lines(&slow_index, 4).await;
     assert!((cluster.get_time() - start_time).as_secs() >= 20);
 }
+
+#[tokio::test(start_paused = true)]
+async fn view_that_needs_a_refresh_waits_for_one_probe_of_a_slow_store() {
+    let (cluster, index) = (Cluster::start(0, 1, IndexerConfig::default()).await, create_index(1, 1));
+    let latency = std::time::Duration::from_secs(3);
+    cluster.write_documents(&index, &create_lines(0..1)).await;
+    cluster.get_node(0).backend.set_rule(move |_, key| key.contains("seal").then_some(Fault::Delay(latency)));
+    cluster.sleep_seconds(5.0).await;
+    cluster.write_documents(&index, &create_lines(1..2)).await;
+    let start_time = cluster.get_time();
+    let view = cluster.get_view(&create_view_request(&index, ViewRequirement::Acknowledged)).await;
+    assert_eq!(get_full_list(&view).iter().map(|entry| entry.summary.row_count).sum::<u32>(), 2);
+    assert!(cluster.get_time() - start_time < latency, "{:?}", cluster.get_time() - start_time);
+}

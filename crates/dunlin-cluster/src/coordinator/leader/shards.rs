@@ -190,7 +190,7 @@ impl ShardAssigner {
             self.planned_moves.list_released_shards(now).map(|(shard, _)| shard).collect();
         for row in observations.list_role(Role::Indexer) {
             // A silent indexer stays a member during a store outage.
-            if !row.load.is_store_unreachable
+            if (!row.load.is_store_unreachable || row.load.is_store_slow)
                 && observations.measure_heartbeat_age(row) < LOAD_REPORT_LIFETIME
                 && !observations.link_failures.unreachable_owners.contains(&row.member.id)
             {
