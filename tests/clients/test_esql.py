@@ -94,6 +94,33 @@ def test_semantics(client: Elasticsearch, commands: str, expected: list[list[Any
 
 
 @pytest.mark.parametrize(
+    ("text", "expected_ids"),
+    [
+        ("", "0123"),
+        ("quoted", "3"),
+        ("status >= 500", "13"),
+        ("status:200 or status:500 AND not tags:x", "03"),
+        ("(status:200 or status:500) and not tags:y", "13"),
+        ("status:(200 and not 500)", "0"),
+        ("message:30ms 5ms", "12"),
+        ('message:"took 5ms" or message:"10ms took"', "2"),
+        ("message.keyword:GET /b took 5ms", "2"),
+        ("message.keyword:GET /a*", "01"),
+        (r"message.keyword:GET /a\*", ""),
+        (r"message.keyword:=1+1, \"q*", "3"),
+        (r"message:\and or message:\u0071uoted", "3"),
+        ("large:* and not mess*:quoted", "2"),
+        ("client.*:192.168.0.1", "1"),
+        ("quo*", "3"),
+        ('@timestamp > "2026-01-02T03:01:00Z" and @timestamp < now-1d', "23"),
+    ],
+)
+def test_kql(client: Elasticsearch, text: str, expected_ids: str) -> None:
+    query = "FROM piped METADATA _id | WHERE KQL(?) | SORT @timestamp | KEEP _id"
+    assert "".join(row[0] for row in client.esql.query(query=query, params=[text])["values"]) == expected_ids
+
+
+@pytest.mark.parametrize(
     ("expression", "expected"),
     [
         ("-7 / 2", -3),
@@ -141,7 +168,11 @@ def test_plan_follows_new_fields_and_types(client: Elasticsearch) -> None:
         ("WHERE absent > 1", "line 2:9: Unknown column"),
         ("WHERE status = 1", "line 2:16: expected .==."),
         ("WHERE message > 1", "line 2:19: expected a value of type"),
-        ('WHERE KQL("a")', "line 2:9: the function .KQL."),
+        ('WHERE SCORE("a")', "line 2:9: the function .SCORE."),
+        ('WHERE KQL("a:1 b:2")', "line 2:9: expected .and., .or. or the end.* at offset 5"),
+        ('WHERE KQL("a:(1 or")', "expected a field or a value at offset 7"),
+        ('WHERE KQL("a:{b:1}")', "nested queries are not supported"),
+        pytest.param('WHERE KQL("' + "(" * 10_000 + '")', "limit of 64 levels", id="kql"),
         ('LIMIT 1 | WHERE message:"a"', "line 2:19: a full-text function"),
         ("STATS COUNT(*) + status", "line 2:20: column .status. must appear in BY"),
         pytest.param("WHERE " + "(" * 100_000, "nested more than", id="parentheses"),

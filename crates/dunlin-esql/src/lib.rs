@@ -8,6 +8,7 @@
 
 mod binder;
 mod buckets;
+mod kql;
 mod output;
 mod parser;
 mod plan;

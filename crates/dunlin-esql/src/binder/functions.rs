@@ -11,6 +11,7 @@ use dunlin_query::{BinaryOperator, SortOrder, Value};
 
 use super::Binder;
 use super::terms::{TypedExpression, create_call, find_time_span};
+use crate::kql::translate_kql;
 use crate::request::parse_dsl_query;
 use crate::syntax::*;
 
@@ -187,6 +188,7 @@ impl Binder<'_> {
                 return check_count(1..=2)
                     .and_then(|()| self.bind_text_query("query_string", None, arguments, position));
             }
+            "KQL" => return check_count(1..=1).and_then(|()| self.bind_kql(&arguments[0], position)),
             "BUCKET" | "BIN" => {
                 return check_count(2..=4).and_then(|()| self.bind_bucket(arguments, position));
             }
@@ -406,11 +408,7 @@ impl Binder<'_> {
         arguments: &[Term],
         position: Position,
     ) -> Result<TypedExpression> {
-        let text = self.bind_constant(&arguments[0])?;
-        let text = text
-            .get_single_value()
-            .ok_or_else(|| arguments[0].position.create_error("the query must be one value"))?;
-        let mut members = vec![("query".into(), Json::String(format_value(text)))];
+        let mut members = vec![("query".into(), Json::String(self.bind_query_text(&arguments[0])?.into()))];
         if let Some(Term { kind, position, .. }) = arguments.get(1) {
             let options =
                 if let TermKind::Options(text) = kind { Json::parse(text.as_bytes()).ok() } else { None };
@@ -430,10 +428,25 @@ impl Binder<'_> {
             members = vec![(field.input.name.clone().into(), Json::Object(members))];
         }
         let query = Json::Object(vec![(query_type.to_ascii_lowercase().into(), Json::Object(members))]);
+        self.bind_dsl_query(&query, position)
+    }
+
+    fn bind_kql(&mut self, argument: &Term, position: Position) -> Result<TypedExpression> {
+        let query = translate_kql(&self.bind_query_text(argument)?);
+        self.bind_dsl_query(&query.map_err(|error| position.locate_error(error))?, position)
+    }
+
+    fn bind_query_text(&mut self, argument: &Term) -> Result<String> {
+        let text = self.bind_constant(argument)?;
+        let text = text.get_single_value().map(|value| format_value(value).into_owned());
+        text.ok_or_else(|| argument.position.create_error("the query must be one value"))
+    }
+
+    fn bind_dsl_query(&mut self, query: &Json, position: Position) -> Result<TypedExpression> {
         let slot = self.allocate_slot();
         self.text_queries.insert(
             slot,
-            (parse_dsl_query(&query, self.now).map_err(|error| position.locate_error(error))?, position),
+            (parse_dsl_query(query, self.now).map_err(|error| position.locate_error(error))?, position),
         );
         Ok((Expression::Column(slot), Boolean))
     }
