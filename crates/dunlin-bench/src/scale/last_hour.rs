@@ -37,6 +37,7 @@ enum Measurement {
     Mix,
     DrillDown,
     LargestSearch,
+    Patterns,
 }
 
 #[derive(clap::Args)]
@@ -256,6 +257,9 @@ pub async fn measure_last_hour(options: &LastHourOptions) -> Result<FigureList> 
         }
         if options.measurements.contains(&Measurement::DrillDown) && !options.sparse {
             measure_drill_downs(&cluster, options, &mut list).await?;
+        }
+        if options.measurements.contains(&Measurement::Patterns) {
+            super::patterns::measure_patterns(&cluster, &mut list).await?;
         }
         if options.measurements.contains(&Measurement::LargestSearch) {
             measure_largest_search(&mut cluster, options, &mut list).await?;

@@ -9,6 +9,7 @@ mod indexer_cores;
 mod indexes;
 mod ingest;
 mod last_hour;
+mod patterns;
 mod search_growth;
 mod wide;
 mod workload;
