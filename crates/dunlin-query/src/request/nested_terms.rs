@@ -59,6 +59,12 @@ impl SearchRequest {
         count_levels(&self.aggregations)
     }
 
+    /// Whether this is a single pass, which the first segment with many keys ends.
+    pub fn may_restart_breadth_first(&self) -> bool {
+        self.get_max_aggregation_bytes() == MAX_SINGLE_PASS_BYTES
+            || self.aggregations.iter().any(|aggregation| aggregation.get_single_pass_key_limit().is_some())
+    }
+
     /// The aggregation memory past which the request fails. A single pass over several levels fails early, and is
     /// then run breadth first.
     pub(crate) fn get_max_aggregation_bytes(&self) -> usize {

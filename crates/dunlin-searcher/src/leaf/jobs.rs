@@ -19,6 +19,9 @@ const MIN_PARALLEL_DURATION: Duration = Duration::from_micros(250);
 /// Once a search has run for this long, and its remaining segments are expected to take as long again, they all go to
 /// the pool if other cores are idle.
 const MIN_BATCHED_SEARCH_DURATION: Duration = Duration::from_micros(1_500);
+/// An aggregation that is expected to take longer starts on the pool if other cores are idle. The estimate may be ten
+/// times too high before any segment has run.
+const MIN_POOL_START_DURATION: Duration = Duration::from_millis(15);
 /// A segment that exceeds its estimate this far, as one with few but large rows does, starts again on the pool.
 const MAX_INLINE_SEGMENT_DURATION: Duration = Duration::from_millis(20);
 
@@ -31,9 +34,28 @@ impl Execution<'_> {
     ) -> Result<Vec<SegmentJob>> {
         let node = self.node;
         let (mut blocked, mut pool_jobs, mut uses_idle_cores) = (Vec::new(), Vec::new(), false);
-        for (remaining_count, mut job) in (1..=jobs.len()).rev().zip(jobs) {
+        let mut jobs = Vec::from_iter(jobs.into_iter().map(|job| (job, None)));
+        // Without hits no job can rule out another, so the cost of all uncached ones is known before the first runs.
+        if self.request.get_hit_limit() == 0
+            && !self.request.aggregations.is_empty()
+            && !self.request.may_restart_breadth_first()
+            && node.environment.get_core_count() > 1
+            && self.ticket.has_idle_core()
+        {
+            let mut cost = 0_u64;
+            for (job, _) in std::mem::take(&mut jobs) {
+                slot.acquire().await;
+                let Some(work) = self.prepare_work(&job)? else { continue };
+                cost = cost.saturating_add(if job.is_blocked() { 0 } else { work.cost });
+                jobs.push((job, Some(work)));
+            }
+            uses_idle_cores = jobs.len() > 1 && self.estimate_duration(cost) > MIN_POOL_START_DURATION;
+        }
+        for (remaining_count, (mut job, work)) in (1..=jobs.len()).rev().zip(jobs) {
             slot.acquire().await;
-            let Some(work) = self.prepare_work(&job)? else { continue };
+            let Some(work) = work.map_or_else(|| self.prepare_work(&job), |work| Ok(Some(work)))? else {
+                continue;
+            };
             if job.is_blocked() {
                 blocked.push(job);
                 continue;
