@@ -768,9 +768,8 @@ impl CpuMeter {
                 .cpu_time
                 .saturating_sub(previous.cpu_time)
                 .div_duration_f32(self.sample_time - previous.sample_time);
-            // Thread pools keep their initial size, so added cores stay unused.
-            let core_count = environment.read_usable_core_count().min(environment.get_core_count());
-            self.utilization = (busy_core_count / core_count.max(1) as f32).min(1.0);
+            environment.refresh_core_count();
+            self.utilization = (busy_core_count / environment.get_core_count().max(1) as f32).min(1.0);
         }
         self.utilization
     }

@@ -27,19 +27,19 @@ struct State {
     /// The tenant of each running job.
     running_tenants: Vec<u64>,
     thread_count: usize,
+    max_thread_count: usize,
     is_closed: bool,
 }
 
 impl State {
-    fn may_start_job(&self, tenant: u64, max_thread_count: usize) -> bool {
+    fn may_start_job(&self, tenant: u64) -> bool {
         let own_count = self.running_tenants.iter().filter(|&&running| running == tenant).count();
-        own_count + self.running_tenants.len() < max_thread_count
+        own_count + self.running_tenants.len() < self.max_thread_count
     }
 }
 
 #[derive(Default)]
 struct Queue {
-    max_thread_count: usize,
     state: Mutex<State>,
     job_signal: Condvar,
 }
@@ -51,13 +51,20 @@ pub(crate) struct CpuPool {
 
 impl CpuPool {
     pub(crate) fn new(priority: CpuPriority, core_count: usize) -> Self {
-        Self { priority, queue: Arc::new(Queue { max_thread_count: 2 * core_count, ..Queue::default() }) }
+        let pool = Self { priority, queue: Arc::default() };
+        pool.set_core_count(core_count);
+        pool
+    }
+
+    /// Each surplus thread ends when it next finds no job to start.
+    pub(crate) fn set_core_count(&self, core_count: usize) {
+        self.queue.state.lock().max_thread_count = 2 * core_count;
     }
 
     /// Runs `job` on the calling thread if the operating system refuses to start any thread.
     pub(crate) fn submit_job(&self, tenant: u64, job: Job) {
         let mut state = self.queue.state.lock();
-        if state.may_start_job(tenant, self.queue.max_thread_count) {
+        if state.may_start_job(tenant) {
             // A woken thread needs the lock, so it finds the job.
             self.queue.wake_thread(&mut state, self.priority);
         }
@@ -78,7 +85,7 @@ impl Drop for CpuPool {
 
 impl Queue {
     fn wake_thread(self: &Arc<Self>, state: &mut State, priority: CpuPriority) {
-        if !self.job_signal.notify_one() && state.thread_count < self.max_thread_count {
+        if !self.job_signal.notify_one() && state.thread_count < state.max_thread_count {
             let (queue, name) = (self.clone(), format!("{priority:?}-{}", state.thread_count).to_lowercase());
             let thread = std::thread::Builder::new().name(name).spawn(move || queue.run_jobs(priority));
             state.thread_count += usize::from(thread.is_ok());
@@ -86,7 +93,7 @@ impl Queue {
     }
 
     fn find_next_job(&self, state: &State) -> Option<usize> {
-        state.jobs.iter().position(|(tenant, _)| state.may_start_job(*tenant, self.max_thread_count))
+        state.jobs.iter().position(|(tenant, _)| state.may_start_job(*tenant))
     }
 
     fn run_jobs(self: &Arc<Self>, priority: CpuPriority) {
@@ -110,7 +117,9 @@ impl Queue {
                 }
                 None if state.is_closed => return,
                 None => {
-                    if self.job_signal.wait_for(&mut state, IDLE_TIMEOUT).timed_out() && state.jobs.is_empty()
+                    if state.thread_count > state.max_thread_count
+                        || self.job_signal.wait_for(&mut state, IDLE_TIMEOUT).timed_out()
+                            && state.jobs.is_empty()
                     {
                         state.thread_count -= 1;
                         return;
@@ -134,6 +143,26 @@ mod tests {
     use std::sync::{Barrier, mpsc};
 
     use super::*;
+
+    #[test]
+    fn surplus_threads_end_after_the_core_count_is_lowered() {
+        let (pool, barrier) = (CpuPool::new(CpuPriority::Foreground, 8), Arc::new(Barrier::new(9)));
+        for _ in 0..8 {
+            let barrier = barrier.clone();
+            pool.submit_job(0, Box::new(move || (0..2).for_each(|_| _ = barrier.wait())));
+        }
+        barrier.wait();
+        pool.set_core_count(1);
+        let (sender, receiver) = mpsc::channel();
+        pool.submit_job(0, Box::new(move || sender.send(()).unwrap()));
+        barrier.wait();
+        receiver.recv_timeout(IDLE_TIMEOUT / 2).unwrap();
+        assert!((0..1_000).any(|_| {
+            let mut state = pool.queue.state.lock();
+            Condvar::new().wait_for(&mut state, Duration::from_millis(10));
+            state.thread_count == 2
+        }));
+    }
 
     #[test]
     fn runs_jobs_in_parallel_and_survives_panics() {

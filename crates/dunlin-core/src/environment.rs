@@ -41,10 +41,8 @@ pub trait Host: Send + Sync + 'static {
         self.submit_cpu_job(priority, job);
     }
     fn get_core_count(&self) -> usize;
-    /// The cores that the process may use now, which differ from `get_core_count` once its affinity or quota has changed.
-    fn read_usable_core_count(&self) -> usize {
-        self.get_core_count()
-    }
+    /// Lets `get_core_count` and the CPU pools follow the process's affinity and quota, up to the initial count.
+    fn refresh_core_count(&self) {}
     /// The CPU time that the process has used.
     fn get_cpu_time(&self) -> Duration;
 }
@@ -167,9 +165,9 @@ impl Environment {
         self.host.get_core_count()
     }
 
-    /// See [`Host::read_usable_core_count`]. It reads the control group's files.
-    pub fn read_usable_core_count(&self) -> usize {
-        self.host.read_usable_core_count()
+    /// See [`Host::refresh_core_count`]. It reads the control group's files.
+    pub fn refresh_core_count(&self) {
+        self.host.refresh_core_count()
     }
 
     pub fn get_cpu_time(&self) -> Duration {

@@ -1,6 +1,7 @@
 //! The [`Host`] of a real process or a unit test. This is the only module that reads ambient clocks.
 #![allow(clippy::disallowed_methods)]
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
 use futures::future::{BoxFuture, FutureExt};
@@ -24,7 +25,9 @@ pub(crate) struct TokioHost {
     random: Mutex<fastrand::Rng>,
     /// `None` in a seeded host, which runs jobs inline and derives wall time from tokio's clock.
     cpu_pools: Option<CpuPools>,
-    core_count: usize,
+    /// The runtime's threads and many limits are sized for it.
+    initial_core_count: usize,
+    core_count: AtomicUsize,
 }
 
 struct CpuPools {
@@ -45,7 +48,12 @@ impl TokioHost {
         };
         // `fastrand` seeds itself from the clock, which could give two processes the same ids.
         let seed = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), std::process::id());
-        Self { cpu_pools: Some(cpu_pools), core_count, ..Self::create_seeded(seed) }
+        Self {
+            cpu_pools: Some(cpu_pools),
+            initial_core_count: core_count,
+            core_count: core_count.into(),
+            ..Self::create_seeded(seed)
+        }
     }
 
     pub(crate) fn create_seeded(seed: u64) -> Self {
@@ -55,7 +63,8 @@ impl TokioHost {
             start_boot_time: read_clock(ClockId::Boottime),
             random: Mutex::new(fastrand::Rng::with_seed(seed)),
             cpu_pools: None,
-            core_count: 1,
+            initial_core_count: 1,
+            core_count: AtomicUsize::new(1),
         }
     }
 }
@@ -112,13 +121,17 @@ impl Host for TokioHost {
     }
 
     fn get_core_count(&self) -> usize {
-        self.core_count
+        self.core_count.load(Ordering::Relaxed)
     }
 
-    fn read_usable_core_count(&self) -> usize {
-        match self.cpu_pools {
-            Some(_) => std::thread::available_parallelism().map_or(self.core_count, usize::from),
-            None => self.core_count,
+    fn refresh_core_count(&self) {
+        if let Some(pools) = &self.cpu_pools
+            && let Ok(usable_count) = std::thread::available_parallelism()
+        {
+            let core_count = usable_count.get().min(self.initial_core_count);
+            self.core_count.store(core_count, Ordering::Relaxed);
+            pools.foreground.set_core_count(core_count);
+            pools.background.set_core_count(core_count);
         }
     }
 
