@@ -58,7 +58,11 @@ impl CpuPool {
 
     /// Each surplus thread ends when it next finds no job to start.
     pub(crate) fn set_core_count(&self, core_count: usize) {
-        self.queue.state.lock().max_thread_count = 2 * core_count;
+        let mut state = self.queue.state.lock();
+        state.max_thread_count = 2 * core_count;
+        if state.thread_count > state.max_thread_count {
+            self.queue.job_signal.notify_all();
+        }
     }
 
     /// Runs `job` on the calling thread if the operating system refuses to start any thread.
