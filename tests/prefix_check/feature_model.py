@@ -22,6 +22,7 @@ REQUIRED_COUNTERS = [
     "dunlin_search_cell_hits_total",
     "dunlin_search_excluded_segments_total",
     "dunlin_search_index_sets_total",
+    "dunlin_search_combined_segments_total",
 ]
 REPORTED_COUNTERS = [*REQUIRED_COUNTERS, "dunlin_search_offloaded_segments_total"]
 
