@@ -76,3 +76,8 @@ One run with 760 M lines: 8 store machines of 3 cores, 6 indexers, 6 generators,
 | Searcher CPU on the plateau | 86.5 cores |
 
 Searches failed in the three periods in which bytes move between caches: the start, the change of the busiest services, and scale-in. The tier used under two thirds of its cores, so fills are the next bottleneck to examine.
+
+## `tenth` with a link for each searcher
+
+Four searchers shared each link of about 125 MB/s above, so the first 20 needed at least 100 s to load the hour. Two questions remain that one machine cannot answer:
+whether the smaller fills meet the targets if each searcher has its own machine, and whether two zones carry the peak when the third is killed.
