@@ -84,6 +84,9 @@ const STANDING_COUNT_PER_CORE: usize = 64;
 /// Roots bound their calls, so the queue for the cores is empty at times even in an overload. They count as congested
 /// for this long after it was not short.
 const CONGESTION_PERIOD: Duration = Duration::from_millis(500);
+/// Searches that mostly wait for something else are exempt from that limit once this much more time has passed. Until
+/// then they may wait for a peer's cores.
+const MAX_UNCONGESTED_OVERLOAD: Duration = Duration::from_secs(3);
 /// That limit admits this many searches of each tenant and priority, so that no priority starves.
 const MIN_STANDING_COUNT_PER_CORE: usize = 4;
 /// A search that has waited longer than this is refused only if it is a scan.
@@ -429,7 +432,7 @@ impl Scheduler {
         let is_overloaded = state.overload.is_overloaded(now)
             || is_growing
             || lane.queue_delay.1 - lane.short_queue_time > STANDING_QUEUE_PERIOD;
-        if is_blocked && !is_congested || !is_overloaded {
+        if is_blocked && now > state.congestion_end_time + MAX_UNCONGESTED_OVERLOAD || !is_overloaded {
             return Ok(());
         }
         let core_count = self.environment.get_core_count();

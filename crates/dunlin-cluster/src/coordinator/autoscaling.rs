@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use dunlin_core::MonotonicTime;
 
-use crate::{MemberStatus, TierScaling};
+use crate::{MemberStatus, Role, TierScaling};
 
 /// Leaves room for bursts and for the loss of a node.
 const TARGET_UTILIZATION: f32 = 0.6;
@@ -20,8 +20,10 @@ const SCALE_IN_UTILIZATION: f32 = 0.45;
 const SATURATED_REFUSED_FRACTION: f32 = 0.01;
 /// Above this, a tier is saturated even if its queues are in sockets and in its clients.
 const SATURATED_UTILIZATION: f32 = 0.85;
-/// A saturated tier is grown by a factor in this range, since clients that wait for answers hide part of their demand.
+/// A saturated tier is grown by a factor in this range.
 const SATURATED_GROWTH: (f32, f32) = (1.25, 8.0);
+/// The least for indexers that delay or refuse writes. Shippers then buffer lines, which hides part of the demand.
+const MIN_BACKPRESSURE_GROWTH: f32 = 2.0;
 /// One node can then fail without an outage.
 const MIN_NODE_COUNT: u32 = 2;
 /// Growth needs this many consecutive samples, so that one spike starts no nodes.
@@ -38,6 +40,7 @@ pub(super) struct NodeSample {
 }
 
 pub(super) struct TierScaler {
+    role: Role,
     scale_in_delay: Duration,
     recent_counts: VecDeque<u32>,
     sample_count: usize,
@@ -47,8 +50,9 @@ pub(super) struct TierScaler {
 }
 
 impl TierScaler {
-    pub fn new(scale_in_delay: Duration) -> Self {
+    pub fn new(role: Role, scale_in_delay: Duration) -> Self {
         Self {
+            role,
             scale_in_delay,
             recent_counts: VecDeque::new(),
             sample_count: 0,
@@ -94,7 +98,7 @@ impl TierScaler {
         let is_adopting = self.sample_count <= ADOPTION_SAMPLE_COUNT;
         let base_count =
             if is_adopting { current_count } else { current_count.min(self.scaling.desired_count) };
-        let (count, cpu_utilization, reason) = recommend_count(&nodes, demand_ratio, base_count);
+        let (count, cpu_utilization, reason) = recommend_count(self.role, &nodes, demand_ratio, base_count);
         if self.recent_counts.len() == CONFIRMATION_SAMPLE_COUNT {
             self.recent_counts.pop_front();
         }
@@ -122,7 +126,12 @@ impl TierScaler {
 
 /// Returns the count that this sample calls for, the mean CPU utilization and the reason. `base_count` is the
 /// current count without the nodes that the signal did not ask for.
-fn recommend_count(nodes: &[NodeSample], demand_ratio: f32, base_count: u32) -> (u32, f32, String) {
+fn recommend_count(
+    role: Role,
+    nodes: &[NodeSample],
+    demand_ratio: f32,
+    base_count: u32,
+) -> (u32, f32, String) {
     let ready_count = nodes.iter().filter(|node| node.status == MemberStatus::Ready).count().max(1) as f32;
     // The load of draining nodes counts, since the ready ones will inherit it.
     let compute_mean = |get_value: fn(&NodeSample) -> f32| {
@@ -140,13 +149,17 @@ fn recommend_count(nodes: &[NodeSample], demand_ratio: f32, base_count: u32) -> 
         100.0 * utilization,
         100.0 * TARGET_UTILIZATION
     );
-    let is_saturated = queue_pressure >= 1.0
-        || refused_fraction > SATURATED_REFUSED_FRACTION
-        || utilization > SATURATED_UTILIZATION;
+    let has_backpressure = queue_pressure >= 1.0 || refused_fraction > SATURATED_REFUSED_FRACTION;
+    let is_saturated = has_backpressure || utilization > SATURATED_UTILIZATION;
     // Queues on idle nodes are waiting for the store or for one hot shard, which more nodes would not help.
     let (count, reason) = if is_saturated && utilization >= SCALE_IN_UTILIZATION {
         let growth = utilization / TARGET_UTILIZATION * demand_ratio;
-        let count = (ready_count * growth.clamp(SATURATED_GROWTH.0, SATURATED_GROWTH.1)).ceil() as u32;
+        let min_growth = if has_backpressure && role == Role::Indexer {
+            MIN_BACKPRESSURE_GROWTH
+        } else {
+            SATURATED_GROWTH.0
+        };
+        let count = (ready_count * growth.clamp(min_growth, SATURATED_GROWTH.1)).ceil() as u32;
         let unanswered_percent = 100.0 * (1.0 - 1.0 / demand_ratio);
         (
             count,
@@ -173,7 +186,7 @@ mod tests {
 
     impl Fixture {
         fn new() -> Self {
-            Self(TierScaler::new(Duration::from_secs(120)), MonotonicTime::default())
+            Self(TierScaler::new(Role::Searcher, Duration::from_secs(120)), MonotonicTime::default())
         }
 
         /// Returns the desired count after `sample_count` seconds of this load.
@@ -234,6 +247,15 @@ mod tests {
         assert_eq!(fixture.run_load(1, 200, 0.875, 0.0), 292);
         assert_eq!(fixture.run_load(3, 200, 1.0, 0.75), 1_334);
         assert_eq!(fixture.run_load(60, 200, 1.0, 0.75), 1_334);
+    }
+
+    #[test]
+    fn few_refusals_double_indexers_but_not_searchers() {
+        for (role, expected_count) in [(Role::Indexer, 20), (Role::Searcher, 14)] {
+            let mut fixture = Fixture::new();
+            fixture.0.role = role;
+            assert_eq!(fixture.run_load(20, 10, 0.8, 0.02), expected_count);
+        }
     }
 
     #[test]
