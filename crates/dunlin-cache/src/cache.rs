@@ -19,6 +19,7 @@ const ENTRY_OVERHEAD_BYTES: u64 = 160;
 /// An entry must fit in one shard of the memory tier.
 const MIN_SHARD_BYTES: u64 = 64 << 20;
 const MIN_QUEUE_BYTES: u64 = 32 << 20;
+const MAX_QUEUE_BYTES: u64 = 128 << 20;
 /// A purge scans the whole memory tier, so removals are batched.
 const PURGE_DELAY: Duration = Duration::from_secs(1);
 
@@ -26,8 +27,8 @@ type ChunkKey = (SegmentId, ChunkRange);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CacheConfig {
-    /// The bound of the memory tier. The queue of disk writes may hold a quarter as much again (at least
-    /// 32 MiB), plus one entry that is larger than the queue.
+    /// The bound of the memory tier. The queue of disk writes may hold a quarter as much again (from 32 to
+    /// 128 MiB), plus one entry that is larger than the queue.
     pub memory_bytes: u64,
     /// The bound of the disk tier's files.
     pub disk_bytes: u64,
@@ -84,7 +85,7 @@ impl ByteCache {
         let shard_count = 1 << (config.memory_bytes / MIN_SHARD_BYTES).clamp(1, 16).ilog2();
         let options = OptionsBuilder::new().shards(shard_count).weight_capacity(config.memory_bytes).build();
         let options = options.expect("weight_capacity is set");
-        let queue_capacity = (config.memory_bytes / 4).max(MIN_QUEUE_BYTES);
+        let queue_capacity = (config.memory_bytes / 4).clamp(MIN_QUEUE_BYTES, MAX_QUEUE_BYTES);
         let disk = disk.filter(|_| config.disk_bytes > 0).map(|disk| {
             Arc::new(DiskTier::new(
                 environment.clone(),
@@ -113,6 +114,11 @@ impl ByteCache {
         let metrics = &self.0.metrics;
         if bytes.is_some() { &metrics.memory_hits } else { &metrics.memory_misses }.inc();
         bytes
+    }
+
+    /// Whether the memory tier has `chunk`. It does not count as a use.
+    pub fn is_in_memory(&self, segment: SegmentId, chunk: ChunkRange) -> bool {
+        self.0.memory.contains_key(&(segment, chunk))
     }
 
     /// Reads `chunk` from any one entry of the disk tier that contains it, even if that entry is still
@@ -176,7 +182,14 @@ impl ByteCache {
     /// Makes the disk tier evict `segment` before any that is not demoted, however often it is read.
     pub fn demote_segment(&self, segment: SegmentId) {
         if let Some(disk) = &self.0.disk {
-            disk.demote_segment(segment);
+            disk.set_demotion(segment, true);
+        }
+    }
+
+    /// Counts as a use of the files of `segment` in the disk tier, and ends its demotion.
+    pub fn renew_on_disk(&self, segment: SegmentId) {
+        if let Some(disk) = &self.0.disk {
+            disk.set_demotion(segment, false);
         }
     }
 

@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
 const FILE_EXTENSION: &str = "chunks";
-const MAX_THREAD_COUNT: usize = 8;
+/// A search reads tens of chunks at once, and a network disk takes milliseconds for each.
+const MAX_THREAD_COUNT: usize = 32;
 
 /// Never reused within a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -126,8 +127,9 @@ impl CacheDisk for FileDisk {
 
     async fn read_file(&self, file: FileId, position: u64, length: usize) -> io::Result<Bytes> {
         let path = self.format_path(file);
+        // Allocated here, since each blocking thread would keep freed buffers in a heap of its own.
+        let mut buffer = vec![0; length];
         self.run_blocking(move || {
-            let mut buffer = vec![0; length];
             File::open(path)?.read_exact_at(&mut buffer, position)?;
             Ok(buffer.into())
         })

@@ -174,8 +174,8 @@ impl DiskTier {
         }
     }
 
-    pub(crate) fn demote_segment(&self, segment: SegmentId) {
-        self.state.lock().index.set_demotion(segment, true);
+    pub(crate) fn set_demotion(&self, segment: SegmentId, is_demoted: bool) {
+        self.state.lock().index.set_demotion(segment, is_demoted);
     }
 
     pub(crate) fn set_shard_demotion(&self, shard: ShardId, is_demoted: bool) {

@@ -70,7 +70,7 @@ pub struct SearcherConfig {
     pub offload_delay: Duration,
     /// So does the search of a segment that lacks this much.
     pub min_offloaded_bytes: u64,
-    /// The share of the memory cache, and of the disk cache, for whole segments of the last hour, loaded before a fetch needs them.
+    /// The share of the memory cache for whole segments of the last hour, loaded before a fetch needs them. 0 turns that off.
     pub warm_cache_percent: u64,
 }
 

@@ -10,7 +10,7 @@ use dunlin_protocol::SegmentLocation;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::fill::{ChunkRead, FillCause, StoreAccess, split_reads};
+use crate::fill::{ChunkRead, FillCause, MAX_SOURCE_LOAD_PERCENT, StoreAccess, split_reads};
 use crate::messages::WorkingSetRequest;
 use crate::node::SearcherNode;
 use crate::units::mix_hashes;
@@ -81,6 +81,11 @@ impl LocalReplicas {
             // New replicas cause transfers, which must not count as a load that calls for more.
             let transfer_time = Duration::from_secs_f64(byte_count as f64 / TRANSFERRED_BYTES_PER_CPU_SECOND);
             let mut loads = load_meter.take_loads(duration, cpu_time);
+            let (state, node) = (peers.membership.get_state(), peers.membership.get_node_id());
+            reads.working_set.remove_units(|unit| {
+                let replicas = state.assignment.units.get(&unit);
+                replicas.is_some_and(|replicas| replicas.iter().all(|replica| replica.node != node))
+            });
             let home_units = self.node.demands.measure_units();
             for (unit, byte_count) in reads.working_set.measure_units(now).into_iter().chain(home_units) {
                 let load = loads.entry(unit).or_default();
@@ -145,6 +150,10 @@ impl LocalReplicas {
             reads
                 .retain(|read| !read.source.is_recent || read.source.byte_count >= MIN_STANDBY_SEGMENT_BYTES);
             let (peers, topology) = (&self.node.peers, self.node.peers.topology.get_topology());
+            reads.retain(|read| {
+                let home = peers.find_home(&topology, read.source.placement);
+                home.is_none_or(|home| home.load_percent <= MAX_SOURCE_LOAD_PERCENT)
+            });
             // Without a sibling in its zone, it reads the store once a segment is committed.
             if !topology.list_serving_replicas(unit).iter().any(|member| peers.is_in_local_zone(member)) {
                 reads.retain(|read| read.source.location != SegmentLocation::Fresh);

@@ -5,8 +5,9 @@
 //! get columns from the home instead of the owner or the store. Aged segments go first: a full owner has evicted those.
 //!
 //! Invariants: no search waits for a warming read of the store. Demand counts searches, never their delay. A home loads
-//! at most `warm_cache_percent` of each cache tier, and each side tracks at most `MAX_SEGMENT_COUNT` segments.
+//! a bounded share of each cache tier, and each side tracks at most `MAX_SEGMENT_COUNT` segments.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,15 +43,15 @@ const MIN_SEARCH_COUNT: u32 = 2;
 const MIN_AGED_SEGMENT_AGE: Timestamp = 25 * MINUTE;
 /// The older a segment is, the likelier a miss waits for the store. Its demand counts double for each such age.
 const DEMAND_DOUBLING_AGE: Timestamp = 8 * MINUTE;
-/// Without a disk tier, the chunks of an aged segment count as used at this interval, since searches read most of them rarely.
+/// The chunks of an aged segment count as used at this interval, since searches read most of them rarely.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(4);
 /// A loaded segment keeps its share of the cache unless another has this many times its demand.
 const LOADED_DEMAND_FACTOR: f32 = 4.0;
-/// A smaller segment is not loaded before `MIN_SMALL_SEGMENT_AGE`, since most are soon merged away.
+const WARM_DISK_PERCENT: u64 = 80;
+/// A smaller segment is not warmed. Its owner keeps it longest, and sends it in one response.
 const MIN_LARGE_SEGMENT_BYTES: u64 = 1 << 20;
+/// A segment that may be merged again is not loaded before this age.
 const MIN_SMALL_SEGMENT_AGE: Timestamp = MINUTE;
-/// A smaller segment is read from its owner.
-const MIN_STORE_READ_BYTES: u64 = 128 << 10;
 /// One read of the store.
 const BATCH_BYTES: u64 = 3 << 20;
 /// About 120 MB/s at the store's latency.
@@ -86,14 +87,12 @@ struct DueSegment {
     task: SegmentTask,
     /// It does not fit in the share of the memory tier.
     is_for_disk: bool,
+    priority: f32,
 }
 
-/// The age of a large segment, and 0 for a small one. A full owner evicts in descending order of this.
+/// A full owner evicts large segments in descending order of this.
 fn compute_eviction_age(task: &SegmentTask, wall_time: Timestamp) -> Timestamp {
-    match task.entry.summary.byte_count {
-        ..MIN_LARGE_SEGMENT_BYTES => 0,
-        _ => wall_time.saturating_sub(task.entry.summary.time_range.end).clamp(0, RECENT_SPAN),
-    }
+    wall_time.saturating_sub(task.entry.summary.time_range.end).clamp(0, RECENT_SPAN)
 }
 
 fn is_aged(task: &SegmentTask, wall_time: Timestamp) -> bool {
@@ -111,9 +110,10 @@ impl SearcherNode {
             let summary = &task.entry.summary;
             let age = wall_time.saturating_sub(summary.time_range.end);
             task.entry.location != SegmentLocation::Fresh
+                && summary.byte_count >= MIN_LARGE_SEGMENT_BYTES
                 && age <= RECENT_SPAN
                 && (has_hits || is_aged(task, wall_time))
-                && (summary.byte_count >= MIN_LARGE_SEGMENT_BYTES || age >= MIN_SMALL_SEGMENT_AGE)
+                && (summary.byte_count >= self.config.min_run_segment_bytes || age >= MIN_SMALL_SEGMENT_AGE)
         });
         let byte_count: u64 = tasks.clone().map(|task| task.entry.summary.byte_count).sum();
         if byte_count == 0 {
@@ -244,42 +244,46 @@ impl SearcherNode {
                     })
         });
         let wall_time = self.environment.get_wall_time();
-        let compute_priority = |segment: &HomeSegment| {
-            let age = compute_eviction_age(&segment.task, wall_time);
+        let has_disk = self.reads.loader.cache.get_disk_capacity() > 0;
+        let compute_priority = |segment: &HomeSegment, counts_age: bool| {
+            let age = if counts_age { compute_eviction_age(&segment.task, wall_time) } else { 0 };
             segment.demand.get_value(now)
                 * segment.load.start_time.map_or(1.0, |_| LOADED_DEMAND_FACTOR)
                 * (age as f32 / DEMAND_DOUBLING_AGE as f32).exp2()
         };
         let mut segments: Vec<_> =
-            home.values_mut().map(|segment| (compute_priority(segment), segment)).collect();
+            home.values_mut().map(|segment| (compute_priority(segment, true), segment)).collect();
         segments.sort_by(|first, second| second.0.total_cmp(&first.0));
         let cache = &self.reads.loader.cache;
-        let [mut memory_bytes, mut disk_bytes] = [cache.get_memory_capacity(), cache.get_disk_capacity()]
-            .map(|capacity| capacity / 100 * self.config.warm_cache_percent);
-        memory_bytes = memory_bytes.min(self.reads.count_spare_bytes());
+        let mut memory_bytes = (cache.get_memory_capacity() / 100 * self.config.warm_cache_percent)
+            .min(self.reads.count_spare_bytes());
+        let mut total_bytes = memory_bytes + cache.get_disk_capacity() / 100 * WARM_DISK_PERCENT;
+        let take_bytes = |free_bytes: &mut u64, segment: &HomeSegment| {
+            let remainder = free_bytes.checked_sub(segment.task.entry.summary.byte_count);
+            remainder.map(|remainder| *free_bytes = remainder).is_some()
+        };
+        segments.retain_mut(|(_, segment)| {
+            let has_room = take_bytes(&mut total_bytes, segment);
+            segment.load.is_settled |= !has_room;
+            has_room
+        });
+        // Age decides which segments are loaded, and demand alone which of those stay in memory.
+        segments.sort_by_cached_key(|(_, segment)| Reverse(compute_priority(segment, false).to_bits()));
         let mut due_segments = Vec::new();
-        for (_, segment) in segments {
-            let take_bytes = |free_bytes: &mut u64| {
-                let remainder = free_bytes.checked_sub(segment.task.entry.summary.byte_count);
-                remainder.map(|remainder| *free_bytes = remainder).is_some()
-            };
-            let is_for_disk = !take_bytes(&mut memory_bytes);
-            let (has_room, load) = (!is_for_disk || take_bytes(&mut disk_bytes), &mut segment.load);
-            if !has_room {
-                load.is_settled = true;
-            } else if load.start_time.is_none_or(|time| segment.demand.update_time - time >= DEMAND_WINDOW) {
-                due_segments.push(DueSegment { task: segment.task.clone(), is_for_disk });
-            } else if cache.get_disk_capacity() == 0
-                && now - load.renewal_time >= RENEWAL_INTERVAL
-                && is_aged(&segment.task, wall_time)
-            {
+        for (priority, segment) in segments {
+            let (is_for_disk, load) = (!take_bytes(&mut memory_bytes, segment), &mut segment.load);
+            if load.start_time.is_none_or(|time| segment.demand.update_time - time >= DEMAND_WINDOW) {
+                due_segments.push(DueSegment { task: segment.task.clone(), is_for_disk, priority });
+            } else if now - load.renewal_time >= RENEWAL_INTERVAL && is_aged(&segment.task, wall_time) {
                 load.renewal_time = now;
-                load.chunks
-                    .iter()
-                    .for_each(|chunk| _ = cache.get_from_memory(segment.task.entry.summary.id, *chunk));
+                let id = segment.task.entry.summary.id;
+                match has_disk {
+                    true => cache.renew_on_disk(id),
+                    false => load.chunks.iter().for_each(|chunk| _ = cache.get_from_memory(id, *chunk)),
+                }
             }
         }
-        due_segments.reverse();
+        due_segments.sort_by(|first, second| first.priority.total_cmp(&second.priority));
         due_segments
     }
 
@@ -321,14 +325,10 @@ impl SearcherNode {
 
     /// Returns the chunks of the segment. One that fails is loaded by the next search that needs it.
     async fn warm_segment(&self, due: DueSegment, pending_kib: &Semaphore) -> Option<Vec<ChunkRange>> {
-        let DueSegment { task, is_for_disk } = due;
+        let DueSegment { task, is_for_disk, .. } = due;
         let (loader, summary) = (&self.reads.loader, &task.entry.summary);
         let source = SegmentJob::new(0, &task, self.environment.get_wall_time()).source;
         let source = SegmentSource { is_in_large_scan: true, ..source };
-        let store_access = match summary.byte_count {
-            ..MIN_STORE_READ_BYTES => StoreAccess::Allowed,
-            _ => StoreAccess::Preferred,
-        };
         let wait_for_capacity = async || {
             while self.scheduler.get_queue_delay() > MAX_QUEUE_DELAY
                 || loader.has_awaited_backlog()
@@ -344,10 +344,9 @@ impl SearcherNode {
         let chunks = reader.list_chunks();
         let reads: Vec<_> = (chunks.iter().copied())
             .filter(|chunk| {
-                !loader.cache.is_on_disk(summary.id, *chunk)
-                    && loader.cache.get_from_memory(summary.id, *chunk).is_none()
+                !loader.cache.is_on_disk(summary.id, *chunk) && !loader.cache.is_in_memory(summary.id, *chunk)
             })
-            .map(|chunk| ChunkRead { store_access, ..ChunkRead::new(source, chunk) })
+            .map(|chunk| ChunkRead { store_access: StoreAccess::Preferred, ..ChunkRead::new(source, chunk) })
             .collect();
         let load_batch = async |batch: &[ChunkRead]| {
             let kib = batch.iter().map(|read| read.chunk.length as usize >> 10).sum::<usize>();
@@ -355,14 +354,10 @@ impl SearcherNode {
             wait_for_capacity().await;
             let duration = MIN_BATCH_DURATION.mul_f64((kib << 10) as f64 / BATCH_BYTES as f64);
             let load = async {
-                for (read, result) in batch.iter().zip(loader.load_chunks(batch, FillCause::Warming).await) {
-                    match result {
-                        Ok(bytes) if is_for_disk => {
-                            _ = loader.cache.insert_on_disk(summary.id, read.chunk.offset, bytes)
-                        }
-                        // Counts as a hit, which protects the chunk from early eviction.
-                        _ => _ = loader.cache.get_from_memory(summary.id, read.chunk),
-                    }
+                loader.load_chunks(batch, FillCause::Warming).await;
+                // A hit protects a chunk from early eviction. Without one, a full memory tier passes it on to the disk.
+                for read in batch.iter().filter(|_| !is_for_disk) {
+                    loader.cache.get_from_memory(summary.id, read.chunk);
                 }
             };
             futures::join!(load, self.environment.sleep(duration));

@@ -18,6 +18,8 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
 const RETAINED_INTERVAL_COUNT: u8 = 30;
 const RETAINED_FETCH_INTERVAL_COUNT: u8 = 2;
 const MAX_CHUNK_COUNT: usize = 500_000;
+/// A new replica leaves a chunk that was read less often to the segment's home, if that is another unit.
+const MIN_COPIED_READ_COUNT: u16 = 3;
 
 #[derive(Default)]
 struct ChunkUse {
@@ -90,6 +92,14 @@ impl WorkingSet {
         state.chunk_count -= state.segments.remove(&segment).map_or(0, |segment| segment.chunks.len());
     }
 
+    /// Forgets the segments of the units for which `has_left`, so that they stop counting against this node's memory.
+    pub(crate) fn remove_units(&self, has_left: impl Fn(UnitKey) -> bool) {
+        let State { segments, chunk_count, .. } = &mut *self.0.lock();
+        for (_, segment) in segments.extract_if(|_, segment| has_left(segment.source.placement.unit)) {
+            *chunk_count -= segment.chunks.len();
+        }
+    }
+
     /// Forgets idle chunks if that is due, and returns the bytes of each unit.
     pub(crate) fn measure_units(&self, now: MonotonicTime) -> HashMap<UnitKey, u64> {
         let state = &mut *self.0.lock();
@@ -125,7 +135,10 @@ impl WorkingSet {
         let state = self.0.lock();
         let mut chunks = Vec::new();
         for segment in state.segments.values().filter(|segment| segment.source.placement.unit == unit) {
-            chunks.extend(segment.chunks.iter().map(|(range, chunk)| (&segment.source, *range, chunk)));
+            let min_count =
+                if segment.source.placement.fetch_unit.is_some() { MIN_COPIED_READ_COUNT } else { 0 };
+            let copied_chunks = segment.chunks.iter().filter(|(_, chunk)| chunk.read_count >= min_count);
+            chunks.extend(copied_chunks.map(|(range, chunk)| (&segment.source, *range, chunk)));
         }
         chunks.sort_by_key(|(_, _, chunk)| Reverse((chunk.read_count, chunk.remaining_interval_count)));
         let mut byte_count = 0;

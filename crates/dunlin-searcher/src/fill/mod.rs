@@ -23,12 +23,14 @@ use dunlin_segment::verify_chunk;
 use dunlin_store::Store;
 use dunlin_store::layout::format_data_key;
 use futures::future::{Either, join_all};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
 
+pub(crate) use self::sources::MAX_SOURCE_LOAD_PERCENT;
 use self::sources::Source;
 use self::tree::FillTree;
 use crate::peers::{FILL_METHOD, Peers, Reply};
@@ -36,6 +38,8 @@ use crate::units::SegmentPlacement;
 
 /// The level of a load that has no parent.
 const TOP_LEVEL: u32 = 0;
+/// Half of the disk's threads, so that a small round never queues behind all of a large one.
+const MAX_DISK_READS_PER_ROUND: usize = 16;
 /// Between the checks of a waiting load or search for a saturated store.
 pub(crate) const SATURATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -356,10 +360,13 @@ impl ChunkLoader {
     }
 
     fn insert_in_cache(&self, ChunkRead { source, chunk, .. }: &ChunkRead, bytes: Bytes) -> Bytes {
-        match source.location {
-            // It is merged away within seconds, and its owner has it until then.
-            SegmentLocation::Fresh => self.cache.insert_in_memory(source.segment, chunk.offset, bytes),
-            _ => self.cache.insert_with_write_back(source.segment, chunk.offset, bytes),
+        let is_remote =
+            |unit| !self.peers.topology.get_topology().is_serving(unit, self.peers.membership.get_node_id());
+        // A fresh segment is merged away within seconds, and its owner has it until then. A home answers sooner than a disk.
+        match source.location == SegmentLocation::Fresh || source.placement.fetch_unit.is_some_and(is_remote)
+        {
+            true => self.cache.insert_in_memory(source.segment, chunk.offset, bytes),
+            false => self.cache.insert_with_write_back(source.segment, chunk.offset, bytes),
         }
     }
 
@@ -393,7 +400,9 @@ impl ChunkLoader {
             loads.into_iter().partition(|load| self.cache.is_on_disk(load.source.segment, load.chunk));
         let window = Semaphore::new(sources::WINDOW_BYTES);
         let run_disk_loads = async {
-            let missed_loads = join_all(disk_loads.into_iter().map(load_from_disk)).await;
+            let reads =
+                stream::iter(disk_loads).map(load_from_disk).buffer_unordered(MAX_DISK_READS_PER_ROUND);
+            let missed_loads: Vec<_> = reads.collect().await;
             self.run_remote_loads(sources, missed_loads.into_iter().flatten().collect(), &window).await;
         };
         futures::join!(self.run_remote_loads(sources, remote_loads, &window), run_disk_loads);

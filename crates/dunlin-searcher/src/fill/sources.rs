@@ -28,8 +28,8 @@ const MAX_WINDOW_DURATION: Duration = Duration::from_millis(50);
 /// costs little to ask for again.
 const MIN_HOME_HEDGE_DELAY: Duration = Duration::from_millis(15);
 const HOME_HEDGE_DELAY_PER_KIB: Duration = Duration::from_micros(60);
-/// A busier parent is spared the loads that no search waits for.
-const MAX_WARMING_PARENT_LOAD_PERCENT: u8 = 50;
+/// A busier searcher is spared the loads that no search waits for.
+pub(crate) const MAX_SOURCE_LOAD_PERCENT: u8 = 50;
 /// The next source is asked too if an owner has not answered after this time.
 const OWNER_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -87,7 +87,7 @@ impl ChunkLoader {
                         .filter(|parent| {
                             load.store_access != StoreAccess::Preferred
                                 || self.peers.is_in_local_zone(parent)
-                                    && parent.load_percent <= MAX_WARMING_PARENT_LOAD_PERCENT
+                                    && parent.load_percent <= MAX_SOURCE_LOAD_PERCENT
                         }),
                     _ => state.get_shard_owner(load.source.segment.shard).cloned(),
                 };

@@ -17,16 +17,12 @@ const STORE_LATENCY: Duration = Duration::from_millis(50);
 /// The first of two searchers serves an index of three large segments that only the store has. One count has covered them.
 async fn start_cluster(
     age: Timestamp,
-    warm_cache_percent: u64,
+    cache_bytes: u64,
     disk_cache_bytes: u64,
 ) -> (TestCluster, Arc<IndexMetadata>) {
-    let config = SearcherConfig {
-        warm_cache_percent,
-        max_local_rows_per_core: 1_000_000,
-        ..SearcherConfig::default()
-    };
+    let config = SearcherConfig { max_local_rows_per_core: 1_000_000, ..SearcherConfig::default() };
     let (mut cluster, index) = (TestCluster::start(0, config).await, create_index(1, &[1]));
-    cluster.disk_cache_bytes = disk_cache_bytes;
+    (cluster.cache_bytes, cluster.disk_cache_bytes) = (cache_bytes, disk_cache_bytes);
     cluster.add_searchers(2).await;
     cluster.assign_replicas(&index, [(0, Serving)]);
     cluster.next_timestamp = cluster.environment.get_wall_time() - age;
@@ -43,7 +39,7 @@ async fn start_cluster(
 #[tokio::test(start_paused = true)]
 async fn first_search_warms_only_aged_segments() {
     for (age, is_warmed) in [(55 * MINUTE, true), (10 * MINUTE, false)] {
-        let (cluster, index) = start_cluster(age, 60, 0).await;
+        let (cluster, index) = start_cluster(age, 64 << 20, 0).await;
         assert_eq!(cluster.assert_search(&[&index]).await < STORE_LATENCY, is_warmed);
     }
 }
@@ -51,7 +47,7 @@ async fn first_search_warms_only_aged_segments() {
 #[tokio::test(start_paused = true)]
 async fn segments_that_exceed_the_memory_share_are_warmed_on_disk() {
     for (disk_cache_bytes, is_warmed) in [(1 << 30, true), (0, false)] {
-        let (cluster, index) = start_cluster(55 * MINUTE, 1, disk_cache_bytes).await;
+        let (cluster, index) = start_cluster(55 * MINUTE, 256 << 10, disk_cache_bytes).await;
         let disk_bytes = cluster.sum_statuses(|status| status.chunk_cache_disk_bytes);
         assert_eq!(disk_bytes > 3 << 20, is_warmed, "{disk_bytes}");
         assert_eq!(cluster.assert_search(&[&index]).await < STORE_LATENCY, is_warmed);
@@ -60,7 +56,7 @@ async fn segments_that_exceed_the_memory_share_are_warmed_on_disk() {
 
 #[tokio::test(start_paused = true)]
 async fn replacement_of_a_home_loads_aged_segments_from_it() {
-    let (mut cluster, index) = start_cluster(55 * MINUTE, 60, 0).await;
+    let (mut cluster, index) = start_cluster(55 * MINUTE, 64 << 20, 0).await;
     cluster.assign_replicas(&index, [(0, Draining), (1, Loading)]);
     cluster.sleep_millis(3_000).await;
     cluster.assign_replicas(&index, [(1, Serving)]);
