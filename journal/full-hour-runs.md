@@ -61,6 +61,11 @@ The same machines, one run, ended at 270 s. The index had 21 shards. It answered
 
 Refused calls now go only to warm replicas, and the root's bound follows refusals. Neither has run on separate machines. On one machine the difference is within the noise: 130 and 138 answers a second.
 
+## `hot-index` with cost gates
+
+One machine has no links to saturate, and its 28 M rows fill too few homes. So only separate machines can tell whether, with admission by cost at the roots and smaller homes,
+the caches of five searchers stop missing, goodput holds on the plateau, and what each class then costs at 220 M rows.
+
 ## `tenth` at 4712cad3
 
 One run with 760 M lines: 8 store machines of 3 cores, 6 indexers, 6 generators, and 38 machines of 5 cores with four searchers each. The preload took 615 s.

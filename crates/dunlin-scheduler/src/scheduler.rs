@@ -97,6 +97,8 @@ const MAX_RECENT_COUNT: usize = 4_096;
 const MIN_CONGESTED_SLOTS_PER_CORE: usize = 32;
 /// A search passes through the runtime's queue at least this many times outside its slots.
 const PASSES_PER_SEARCH: u32 = 4;
+/// See [`Ticket::set_bounded`]. The bounds of many tenants can add up to a longer queue.
+const MAX_BOUNDED_QUEUE_DELAY: Duration = Duration::from_secs(1);
 const MAX_INLINE_SLOTS_PER_CORE: usize = 256;
 
 /// Where work runs. The lanes have separate slots, so a long scan never holds up a short search.
@@ -230,6 +232,7 @@ pub struct Ticket {
     is_reserved: bool,
     is_leaf: bool,
     is_heavy: AtomicBool,
+    is_bounded: AtomicBool,
     /// Set by `admit_work`.
     work_class: OnceLock<WorkClass>,
     /// Shared by identical searches and their leaf requests. Different searches rarely have the same.
@@ -503,6 +506,7 @@ impl Scheduler {
             max_leaf_cpu_nanos: AtomicU64::new(0),
             slot_start_times: Mutex::default(),
             is_heavy: AtomicBool::new(false),
+            is_bounded: AtomicBool::new(false),
             work_class: OnceLock::new(),
             search_id: now.0.as_nanos() as u64 ^ state.admission_count.reverse_bits(),
             store_waiter_id: OnceLock::new(),
@@ -621,6 +625,9 @@ impl Ticket {
             let (now, mut state) =
                 (self.scheduler.environment.get_monotonic_time(), self.scheduler.state.lock());
             let min_refused_cost = match state.lanes[Lane::Inline as usize].waiter_count {
+                _ if self.is_bounded() && state.get_total_delay(now) < MAX_BOUNDED_QUEUE_DELAY => {
+                    Duration::MAX
+                }
                 _ if !self.is_leaf && now - self.arrival_time > MAX_REFUSAL_AGE => MAX_SHARING_USED_TIME,
                 _ if self.scheduler.is_mostly_blocked(&state) => MAX_SHARING_USED_TIME,
                 0 => MIN_LONG_COST,
@@ -658,6 +665,16 @@ impl Ticket {
     /// Includes the leaves that have finished.
     pub fn get_total_cpu_time(&self) -> Duration {
         self.get_used_time() + self.get_phase_time(Phase::LeafCpu)
+    }
+
+    /// Says that the search's root bounds the cost of its searches in progress. [`Self::admit_work`] then refuses it only
+    /// behind a long queue, since it knows less of its cost, and a refusal wastes the work of all other leaves.
+    pub fn set_bounded(&self, is_bounded: bool) {
+        self.is_bounded.store(is_bounded, Ordering::Relaxed);
+    }
+
+    pub fn is_bounded(&self) -> bool {
+        self.is_bounded.load(Ordering::Relaxed)
     }
 
     pub fn set_class(&self, class: SearchClass) {

@@ -1,7 +1,8 @@
 //! Holds the in-memory indexes of segments and runs within a memory limit. See `journal/column-indexes.md`.
 //!
-//! Invariant: a full cache refuses builds. It evicts only idle or old segments, and those of a tenant that holds more than
-//! the builder would. So a working set that does not fit is never rebuilt in a cycle.
+//! Invariant: a full cache refuses builds. It evicts what is idle, what belongs to a tenant that holds more than the builder
+//! would, and kinds of index that are built only in a much emptier cache. So a working set that does not fit is never
+//! rebuilt in a cycle.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -10,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use dunlin_core::{HashMap, MonotonicTime, SegmentId, SegmentSummary, Timestamp};
-use dunlin_segment::{IndexAccess, IndexBudget, SegmentIndexes};
+use dunlin_segment::{IndexAccess, IndexBudget, IndexRank, SegmentIndexes};
 use parking_lot::RwLock;
 
 use crate::SearcherConfig;
@@ -24,11 +25,18 @@ const SEGMENT_OVERHEAD_BYTES: usize = 1_024;
 /// The working set forgets a chunk that no search reads for 5 minutes, and a new replica would then not load it. So
 /// the chunks of an indexed segment are renewed at this interval.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
-/// A fuller cache builds no postings or projections, so that new segments and runs can still index their values.
-const MAX_OPTIONAL_PERCENT: u64 = 85;
-/// A fuller cache builds no index of rows older than the last hour. Above `MAX_OPTIONAL_PERCENT` it drops those indexes,
-/// which searches over days would otherwise keep forever.
-const MAX_OLD_PERCENT: u64 = 50;
+/// A fuller cache builds no index of this rank.
+const MAX_POSTINGS_PERCENT: u64 = 85;
+const MAX_PROJECTION_PERCENT: u64 = 70;
+/// A fuller cache builds no index of a secondary entry. See [`State::is_secondary`].
+const MAX_SECONDARY_PERCENT: u64 = 50;
+/// A fuller cache removes the secondary entries, and those that no search has read for over `MAX_IDLE_INTERVAL_COUNT`.
+const SECONDARY_EVICTION_PERCENT: u64 = 65;
+/// A fuller cache without those removes the projections.
+const PROJECTION_EVICTION_PERCENT: u64 = 84;
+/// A fuller cache without those removes the indexes of the largest tenant's oldest rows, which the fewest searches cover.
+const PRIMARY_EVICTION_PERCENT: u64 = 95;
+const MAX_IDLE_INTERVAL_COUNT: u64 = 2;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The id of a segment or of a run's first member, and whether it is the latter.
@@ -74,6 +82,8 @@ struct TenantUsage {
     byte_count: usize,
     /// The lowest id of a shard is its oldest segment.
     segment_bytes: BTreeMap<EntryKey, usize>,
+    /// The latest `end_time` of an entry that was evicted for newer ones.
+    evicted_end_time: Option<Timestamp>,
 }
 
 #[derive(Default)]
@@ -83,6 +93,7 @@ struct State {
     memberships: HashMap<SegmentId, (IndexedRun, usize)>,
     tenants: BTreeMap<u64, TenantUsage>,
     byte_count: usize,
+    capacity_bytes: usize,
     interval_number: u64,
     interval_start_time: MonotonicTime,
     /// Rows before this are old.
@@ -90,6 +101,66 @@ struct State {
 }
 
 impl State {
+    fn exceeds_percent(&self, percent: u64) -> bool {
+        self.byte_count as u64 > self.capacity_bytes as u64 / 100 * percent
+    }
+
+    /// Whether `segment` is older than the last hour or than evicted rows, or is the member of a run, whose indexes repeat
+    /// its own.
+    fn is_secondary(&self, segment: &IndexedSegment) -> bool {
+        segment.end_time < self.recent_start
+            || self
+                .tenants
+                .get(&segment.tenant)
+                .is_some_and(|usage| Some(segment.end_time) <= usage.evicted_end_time)
+            || segment.run.is_none() && self.memberships.contains_key(&segment.id.0)
+    }
+
+    fn remove_secondary_entries(&mut self) {
+        // A recent run without a layout holds no index, and its cells need it.
+        let has_only_cells = |segment: &IndexedSegment| {
+            segment.end_time >= self.recent_start
+                && segment.run.as_ref().is_some_and(|run| run.layout.get().is_none())
+        };
+        let is_idle = |segment: &IndexedSegment| {
+            self.interval_number - segment.last_interval_number.load(Ordering::Relaxed)
+                > MAX_IDLE_INTERVAL_COUNT
+        };
+        let entries = self.segments.values();
+        let entries = entries
+            .filter(|segment| is_idle(segment) || self.is_secondary(segment) && !has_only_cells(segment));
+        for id in Vec::from_iter(entries.map(|segment| segment.id)) {
+            self.remove_segment(id);
+        }
+    }
+
+    /// Makes the largest tenant's oldest entries secondary, enough of them to end below `PRIMARY_EVICTION_PERCENT`.
+    fn demote_oldest_entries(&mut self) -> Option<()> {
+        let mut excess_bytes =
+            self.byte_count.checked_sub(self.capacity_bytes / 100 * PRIMARY_EVICTION_PERCENT as usize)?;
+        let usage = self.tenants.values_mut().max_by_key(|usage| usage.byte_count)?;
+        let entries = usage.segment_bytes.iter();
+        let mut entries =
+            Vec::from_iter(entries.filter_map(|(id, bytes)| Some((self.segments.get(id)?.end_time, *bytes))));
+        entries.sort_unstable();
+        for (end_time, byte_count) in entries {
+            usage.evicted_end_time = usage.evicted_end_time.max(Some(end_time));
+            excess_bytes = excess_bytes.checked_sub(byte_count)?;
+        }
+        None
+    }
+
+    fn release_bytes(&mut self, segment: &Arc<IndexedSegment>, byte_count: usize) {
+        if self.contains_segment(segment)
+            && let Some(usage) = self.tenants.get_mut(&segment.tenant)
+            && let Some(segment_bytes) = usage.segment_bytes.get_mut(&segment.id)
+        {
+            *segment_bytes -= byte_count;
+            usage.byte_count -= byte_count;
+            self.byte_count -= byte_count;
+        }
+    }
+
     fn remove_segment(&mut self, id: EntryKey) -> Option<()> {
         let segment = self.segments.remove(&id)?;
         for member in segment.run.iter().flat_map(|run| &run.members) {
@@ -106,10 +177,10 @@ impl State {
         Some(())
     }
 
-    fn reserve_bytes(&mut self, segment: &IndexedSegment, byte_count: usize, capacity_bytes: usize) -> bool {
+    fn reserve_bytes(&mut self, segment: &IndexedSegment, byte_count: usize) -> bool {
         let new_tenant_bytes =
             self.tenants.get(&segment.tenant).map_or(0, |usage| usage.byte_count) + byte_count;
-        while self.byte_count + byte_count > capacity_bytes {
+        while self.byte_count + byte_count > self.capacity_bytes {
             let largest = self.tenants.values().max_by_key(|usage| usage.byte_count);
             let victim = largest.and_then(|usage| {
                 let (&id, victim_bytes) = usage.segment_bytes.first_key_value()?;
@@ -133,7 +204,6 @@ impl State {
 
 pub(crate) struct ColumnIndexCache {
     state: RwLock<State>,
-    capacity_bytes: usize,
     builds_eagerly: bool,
 }
 
@@ -149,15 +219,12 @@ impl ColumnIndexCache {
     pub(crate) fn new(config: &SearcherConfig) -> Self {
         let (capacity_bytes, builds_eagerly) =
             (config.run_cache_bytes as usize, config.builds_indexes_eagerly);
-        Self { state: RwLock::default(), capacity_bytes, builds_eagerly }
+        let state = RwLock::new(State { capacity_bytes, ..State::default() });
+        Self { state, builds_eagerly }
     }
 
     pub(crate) fn count_bytes(&self) -> u64 {
         self.state.read().byte_count as u64
-    }
-
-    fn exceeds_percent(&self, state: &State, percent: u64) -> bool {
-        state.byte_count as u64 > self.capacity_bytes as u64 / 100 * percent
     }
 
     /// `None` if the segment is too small, or the cache is full.
@@ -168,7 +235,7 @@ impl ColumnIndexCache {
         build_mode: BuildMode,
     ) -> Option<IndexHandle<'_>> {
         let (id, row_count, end_time) = (summary.id, summary.row_count, summary.time_range.end);
-        if self.capacity_bytes == 0 || row_count < MIN_INDEXED_ROWS && !self.builds_eagerly {
+        if row_count < MIN_INDEXED_ROWS && !self.builds_eagerly {
             return None;
         }
         let id = (id, false);
@@ -177,15 +244,18 @@ impl ColumnIndexCache {
             segment.last_interval_number.store(state.interval_number, Ordering::Relaxed);
             Some(IndexHandle { cache: self, segment, build_mode, has_deferred_build: Cell::new(false) })
         };
-        if let Some(handle) = find_segment(&self.state.read()) {
+        let state = self.state.read();
+        if let Some(handle) = find_segment(&state) {
             return Some(handle);
         }
-        let state = &mut *self.state.write();
         let (last_interval_number, indexes) = Default::default();
         let segment = IndexedSegment { id, run: None, end_time, tenant, last_interval_number, indexes };
-        if !state.segments.contains_key(&id)
-            && state.reserve_bytes(&segment, SEGMENT_OVERHEAD_BYTES, self.capacity_bytes)
-        {
+        if state.exceeds_percent(MAX_SECONDARY_PERCENT) && state.is_secondary(&segment) {
+            return None;
+        }
+        drop(state);
+        let state = &mut *self.state.write();
+        if !state.segments.contains_key(&id) && state.reserve_bytes(&segment, SEGMENT_OVERHEAD_BYTES) {
             state.segments.insert(id, Arc::new(segment));
         }
         find_segment(state)
@@ -227,7 +297,7 @@ impl ColumnIndexCache {
             last_interval_number,
             indexes: Default::default(),
         };
-        if state.reserve_bytes(&segment, byte_count, self.capacity_bytes) {
+        if state.reserve_bytes(&segment, byte_count) {
             let indexed = IndexedRun(Arc::new(segment));
             for (position, member) in indexed.get_run().members.iter().enumerate() {
                 state.memberships.insert(member.id, (indexed.clone(), position));
@@ -250,19 +320,41 @@ impl ColumnIndexCache {
         }
     }
 
-    /// Once per `RENEWAL_INTERVAL`, removes the idle segments, and the old ones if memory is short. Returns those that
-    /// were searched in the interval.
+    /// Frees memory for the indexes that save the most.
+    fn evict_lower_ranks(&self) {
+        let mut state = self.state.write();
+        if state.exceeds_percent(SECONDARY_EVICTION_PERCENT) {
+            state.remove_secondary_entries();
+        }
+        if state.exceeds_percent(PROJECTION_EVICTION_PERCENT) {
+            let segments = Vec::from_iter(state.segments.values().cloned());
+            // A search locks `state` while it holds the lock of a segment's indexes.
+            drop(state);
+            for segment in segments {
+                if let byte_count @ 1.. = segment.indexes.remove_projections() {
+                    self.state.write().release_bytes(&segment, byte_count);
+                }
+            }
+            let state = &mut *self.state.write();
+            if state.exceeds_percent(PRIMARY_EVICTION_PERCENT) {
+                state.demote_oldest_entries();
+                state.remove_secondary_entries();
+            }
+        }
+    }
+
+    /// Evicts if memory is short. Once per `RENEWAL_INTERVAL`, removes the idle segments and returns those that were
+    /// searched in the interval.
     pub(crate) fn expire_segments(&self, now: MonotonicTime, wall_time: Timestamp) -> Vec<SegmentId> {
+        self.state.write().recent_start = wall_time.saturating_sub(RECENT_SPAN);
+        self.evict_lower_ranks();
         let state = &mut *self.state.write();
-        state.recent_start = wall_time.saturating_sub(RECENT_SPAN);
         if now - state.interval_start_time < RENEWAL_INTERVAL {
             return Vec::new();
         }
         let (mut searched_ids, mut idle_ids) = (Vec::new(), Vec::new());
-        let drops_old = self.exceeds_percent(state, MAX_OPTIONAL_PERCENT);
         for segment in state.segments.values() {
             match (state.interval_number - segment.last_interval_number.load(Ordering::Relaxed)) as u32 {
-                _ if drops_old && segment.end_time < state.recent_start => idle_ids.push(segment.id),
                 0 => match &segment.run {
                     Some(run) => searched_ids.extend(run.members.iter().map(|member| member.id)),
                     None => searched_ids.push(segment.id.0),
@@ -280,6 +372,18 @@ impl ColumnIndexCache {
 }
 
 impl IndexHandle<'_> {
+    /// Whether the cache has the memory for an index of `rank`.
+    pub(crate) fn may_build(&self, rank: IndexRank) -> bool {
+        let state = self.cache.state.read();
+        !state.exceeds_percent(match rank {
+            _ if state.is_secondary(&self.segment) => MAX_SECONDARY_PERCENT,
+            // `reserve_bytes` may evict the indexes of another tenant.
+            IndexRank::Primary => return true,
+            IndexRank::Postings => MAX_POSTINGS_PERCENT,
+            IndexRank::Projection => MAX_PROJECTION_PERCENT,
+        })
+    }
+
     pub(crate) fn has_deferred_build(&self) -> bool {
         self.has_deferred_build.get()
     }
@@ -294,12 +398,8 @@ impl IndexHandle<'_> {
 }
 
 impl IndexBudget for IndexHandle<'_> {
-    fn request_build(&self, is_optional: bool) -> bool {
-        let state = self.cache.state.read();
-        if is_optional && self.cache.exceeds_percent(&state, MAX_OPTIONAL_PERCENT)
-            || self.segment.end_time < state.recent_start
-                && self.cache.exceeds_percent(&state, MAX_OLD_PERCENT)
-        {
+    fn request_build(&self, rank: IndexRank) -> bool {
+        if !self.may_build(rank) {
             return false;
         }
         self.has_deferred_build.set(self.build_mode == BuildMode::Deferred);
@@ -308,20 +408,11 @@ impl IndexBudget for IndexHandle<'_> {
 
     fn reserve_bytes(&self, byte_count: usize) -> bool {
         let mut state = self.cache.state.write();
-        state.contains_segment(&self.segment)
-            && state.reserve_bytes(&self.segment, byte_count, self.cache.capacity_bytes)
+        state.contains_segment(&self.segment) && state.reserve_bytes(&self.segment, byte_count)
     }
 
     fn release_bytes(&self, byte_count: usize) {
-        let state = &mut *self.cache.state.write();
-        if state.contains_segment(&self.segment)
-            && let Some(usage) = state.tenants.get_mut(&self.segment.tenant)
-            && let Some(segment_bytes) = usage.segment_bytes.get_mut(&self.segment.id)
-        {
-            *segment_bytes -= byte_count;
-            usage.byte_count -= byte_count;
-            state.byte_count -= byte_count;
-        }
+        self.cache.state.write().release_bytes(&self.segment, byte_count);
     }
 }
 
@@ -340,8 +431,8 @@ mod tests {
         })
     }
 
-    fn open_segment(cache: &ColumnIndexCache, tenant: u64, number: u64) -> Option<IndexHandle<'_>> {
-        let summary = SegmentSummary {
+    fn create_summary(number: u64) -> SegmentSummary {
+        SegmentSummary {
             id: SegmentId { number, ..SegmentId::default() },
             row_count: MIN_INDEXED_ROWS,
             time_range: TimeRange { start: 0, end: number as Timestamp },
@@ -352,8 +443,11 @@ mod tests {
             client_id_count: 0,
             filter_chunk_length: 0,
             filter_chunk_count: 0,
-        };
-        cache.open_segment(&summary, tenant, BuildMode::Immediate)
+        }
+    }
+
+    fn open_segment(cache: &ColumnIndexCache, tenant: u64, number: u64) -> Option<IndexHandle<'_>> {
+        cache.open_segment(&create_summary(number), tenant, BuildMode::Immediate)
     }
 
     /// Tries to fill a 64th of the cache for each of `numbers`, and returns the number of successes.
@@ -365,6 +459,32 @@ mod tests {
             is_reserved
         };
         numbers.filter(reserve_segment).count()
+    }
+
+    fn may_build(cache: &ColumnIndexCache, number: u64, rank: IndexRank) -> bool {
+        open_segment(cache, 1, number).is_some_and(|handle| handle.request_build(rank))
+    }
+
+    #[test]
+    fn members_of_a_run_leave_room_for_its_indexes() {
+        let cache = create_cache();
+        assert_eq!(reserve_segments(&cache, 1, 0..64), 64);
+        cache.remove_segment(create_summary(63).id);
+        cache.insert_run(Run::new((0..24).map(create_summary).collect()), 1);
+        cache.expire_segments(MonotonicTime::default(), 0);
+        assert_eq!(cache.count_bytes() / (16 << 10), 39);
+        assert!(may_build(&cache, 24, IndexRank::Projection) && !may_build(&cache, 23, IndexRank::Primary));
+    }
+
+    #[test]
+    fn oldest_indexes_yield_to_newer_ones_and_are_not_rebuilt() {
+        let cache = create_cache();
+        for number in 0..100 {
+            assert_eq!(reserve_segments(&cache, 1, number..number + 1), 1);
+            cache.expire_segments(MonotonicTime::default(), 0);
+        }
+        assert_eq!(cache.count_bytes(), 60 * (16 << 10));
+        assert!(may_build(&cache, 40, IndexRank::Primary) && !may_build(&cache, 39, IndexRank::Primary));
     }
 
     #[test]
@@ -381,10 +501,10 @@ mod tests {
     fn old_segments_leave_room_for_recent_ones() {
         let cache = create_cache();
         assert_eq!(reserve_segments(&cache, 1, 0..64), 64);
-        assert!(!open_segment(&cache, 1, 63).unwrap().request_build(true));
+        assert!(!open_segment(&cache, 1, 63).unwrap().request_build(IndexRank::Postings));
         cache.expire_segments(MonotonicTime::default() + RENEWAL_INTERVAL, RECENT_SPAN + 24);
         assert_eq!(cache.count_bytes(), 40 * (16 << 10));
-        let may_build = |number| open_segment(&cache, 1, number).unwrap().request_build(true);
+        let may_build = |number| may_build(&cache, number, IndexRank::Postings);
         assert!(may_build(24) && !may_build(23));
     }
 

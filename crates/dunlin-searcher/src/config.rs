@@ -31,8 +31,9 @@ pub struct SearcherConfig {
     /// Builds each of them at its first use, on segments of any size. Tests turn it on to exercise them; it wastes
     /// builds on searches that never recur. See `journal/column-indexes.md`.
     pub builds_indexes_eagerly: bool,
-    /// A smaller segment joins no run. Indexers merge no recent segment of the default size again.
+    /// A segment with fewer bytes and fewer rows joins no run. Indexers merge no recent segment of either default again.
     pub min_run_segment_bytes: u64,
+    pub min_run_segment_rows: u32,
     /// More segments make fewer runs, but leave more of the newest ones outside a run. See `journal/runs.md`.
     pub max_run_segment_count: usize,
     /// What the caches above hold beyond this, together, is taken from the memory cache of segment bytes.
@@ -113,6 +114,7 @@ impl Default for SearcherConfig {
             probe_delay: Duration::from_millis(40),
             builds_indexes_eagerly: false,
             min_run_segment_bytes: 4 << 20,
+            min_run_segment_rows: 32_768,
             max_run_segment_count: 12,
             min_leased_check_rate: 1.0,
             view_lease: dunlin_core::limits::VIEW_LEASE,

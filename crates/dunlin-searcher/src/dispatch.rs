@@ -68,9 +68,9 @@ impl SearcherNode {
             candidates.push(self.local_member.clone());
         }
         let hedging = match warm_count {
-            _ if !placement.is_recent || warm_count == 0 => Hedging::Never,
-            1 => Hedging::NotEvenIfRefused,
-            _ => Hedging::IfLate,
+            0 => Hedging::Never,
+            2.. if placement.is_recent => Hedging::IfLate,
+            _ => Hedging::NotEvenIfRefused,
         };
         TaskGroup { candidates, hedging, task_indexes: Vec::new() }
     }

@@ -1,11 +1,13 @@
-//! What a root knows of an index that it searches shard by shard. See `journal/fan-out.md`.
+//! What a root knows of an index with several shards. See `journal/fan-out.md` and `journal/cost-gates.md`.
 //!
-//! Such a search needs an answer from every shard, so a refusal by one replica wastes the work of all the others. Each
-//! root therefore bounds its calls in progress. The excess waits here, where it has cost nothing yet, and the replicas'
-//! queues stay too short for them to refuse. Calls differ in cost, so each refusal by a replica lowers the bound, and
-//! each answer raises it again.
+//! Its searches need an answer from every shard, so a refusal by one replica wastes the work of all the others. Each
+//! root therefore bounds their calls in progress, and in a congested tier also their expected cost. The excess waits here,
+//! where it has cost nothing yet, and replicas refuse only if their queue is long nevertheless. Each such refusal lowers the
+//! bound, and each answer raises it again. Costly searches have gates of their own, so they delay no cheap one here.
 //!
 //! Invariant: a search is refused only while others are answered. If none is, the cause is an outage and not the load.
+
+mod costs;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,12 +17,20 @@ use dunlin_protocol::IndexMetadata;
 use dunlin_scheduler::{GatePermit, PriorityGate, SearchPriority};
 use parking_lot::Mutex;
 
+pub(crate) use self::costs::CostClass;
+use self::costs::CostModel;
 use crate::shard_kinds::ShardKinds;
 use crate::topology::Topology;
 use crate::units::compute_shard_unit;
 
-/// About 0.2 s of work for each searcher, if all of them are roots.
+/// The permits of one gate.
 const MAX_CALLS_PER_CORE: usize = 128;
+/// A gate thus admits 0.26 s of work for each searcher, if all of them are roots.
+const PERMIT_COST: Duration = Duration::from_millis(2);
+/// Of the classes that pass each gate but the last.
+const MAX_GATE_COSTS: [Duration; 2] = [Duration::from_millis(40), Duration::from_millis(320)];
+/// This many searches pass a gate at once, whatever they cost.
+const MIN_SEARCHES_PER_GATE: usize = 2;
 /// This many searches run at once, however many shards the index has.
 const MIN_SEARCHES_PER_CORE: usize = 4;
 /// Outlasts the backlog of a failover or a cold start.
@@ -35,7 +45,9 @@ const ANSWER_WEIGHT_FACTOR: f32 = 0.99;
 const NEW_SHARD_PERIOD: Duration = Duration::from_secs(3);
 
 pub(crate) struct FanOut {
-    permits: PriorityGate,
+    gates: [PriorityGate; MAX_GATE_COSTS.len() + 1],
+    /// Of each gate.
+    permit_count: usize,
     state: Mutex<State>,
     pub shard_kinds: Mutex<Arc<ShardKinds>>,
 }
@@ -45,52 +57,88 @@ struct State {
     answer_time: MonotonicTime,
     /// A call takes this many permits more than one.
     added_weight: f32,
+    costs: CostModel,
     /// The shard count before the index last grew, and the time until which its new shards borrow replicas.
     growth: (usize, MonotonicTime),
 }
 
+/// What the bound needs to know of a search.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct FanOutRequest {
+    pub class: CostClass,
+    pub priority: SearchPriority,
+    pub shard_count: usize,
+    /// For a search on the root's own views: the share of the tier's searchers that are its roots.
+    pub root_share: Option<f64>,
+    /// Whether requests have lately waited for this node's cores or for a peer.
+    pub is_congested: bool,
+    /// Whether a searcher also uses most of its cores.
+    pub is_saturated: bool,
+}
+
 impl FanOut {
     pub(crate) fn new(environment: &Environment) -> Self {
+        let permit_count = MAX_CALLS_PER_CORE * environment.get_core_count();
         Self {
-            permits: PriorityGate::new(environment, MAX_CALLS_PER_CORE * environment.get_core_count()),
+            gates: std::array::from_fn(|_| PriorityGate::new(environment, permit_count)),
+            permit_count,
             state: Mutex::default(),
             shard_kinds: Mutex::default(),
         }
     }
 
-    /// Waits for room for `shard_count` calls, for at most `max_timeout`. Returns `None` after a timeout during which
-    /// no search was answered. `is_congested` says that searches wait for this node's cores, and not only for bytes.
+    /// Waits for room for `request`, for at most `max_timeout`. Returns `None` after a timeout during which no search was
+    /// answered.
     pub(crate) async fn admit_search(
         &self,
         environment: &Environment,
-        (priority, is_congested): (SearchPriority, bool),
-        shard_count: usize,
+        request: FanOutRequest,
         max_timeout: Duration,
     ) -> Result<Option<GatePermit<'_>>> {
         let measure_answer_gap = || environment.get_monotonic_time() - self.state.lock().answer_time;
         let create_error = || {
+            let shard_count = request.shard_count;
             format_error!(
                 Overloaded,
                 "the searchers of the index's {shard_count} shards had no room for the search"
             )
         };
+        let (gate, count) = self.select_gate(request, environment.get_monotonic_time());
         let (answer_gap, timeout) = (measure_answer_gap(), QUEUE_TIMEOUT.min(max_timeout));
         if answer_gap > QUEUE_TIMEOUT {
-            self.permits.end_overload();
+            gate.end_overload();
         }
-        let count = self.count_permits(shard_count.min(MAX_CALLS_PER_CORE / MIN_SEARCHES_PER_CORE));
-        let is_busy = is_congested && answer_gap < MAX_ANSWER_GAP;
-        let permit =
-            self.permits.enqueue_search(priority, count as usize, is_busy).ok_or_else(create_error)?;
+        let is_busy = request.is_congested && answer_gap < MAX_ANSWER_GAP;
+        let permit = gate.enqueue_search(request.priority, count, is_busy).ok_or_else(create_error)?;
         let permit = environment.run_with_timeout(timeout, permit.wait_for_grant()).await;
         if permit.is_some() || measure_answer_gap() > timeout {
             return Ok(permit);
         }
         // A short timeout of one search says nothing about the load.
         if timeout < max_timeout {
-            self.permits.start_overload();
+            gate.start_overload();
         }
         Err(create_error())
+    }
+
+    /// Returns the gate of `request` and its number of permits.
+    fn select_gate(&self, request: FanOutRequest, now: MonotonicTime) -> (&PriorityGate, usize) {
+        let state = &mut *self.state.lock();
+        let (cost, weight) =
+            (state.costs.get_mean_cost(request.class), state.costs.update_weight(request.is_saturated, now));
+        let call_count = match request.root_share {
+            None => request.shard_count.min(MAX_CALLS_PER_CORE / MIN_SEARCHES_PER_CORE),
+            Some(_) => 1,
+        };
+        let call_permits = (call_count as f32 * (1.0 + state.added_weight)).min(MAX_CALLS_PER_CORE as f32);
+        let cost_permits = cost.div_duration_f64(PERMIT_COST) * weight * request.root_share.unwrap_or(1.0);
+        let count = (call_permits as usize)
+            .max((cost_permits as usize).min(self.permit_count / MIN_SEARCHES_PER_GATE));
+        (&self.gates[MAX_GATE_COSTS.partition_point(|max_cost| *max_cost < cost)], count)
+    }
+
+    pub(crate) fn record_cost(&self, class: CostClass, cost: Duration, is_answered: bool) {
+        self.state.lock().costs.record_cost(class, cost, is_answered);
     }
 
     pub(crate) fn record_answer(&self, now: MonotonicTime) {
@@ -103,11 +151,6 @@ impl FanOut {
         let weight = &mut self.state.lock().added_weight;
         *weight = ((1.0 + *weight) * REFUSAL_WEIGHT_FACTOR - 1.0)
             .min((MAX_CALLS_PER_CORE / shard_count.max(1)).max(MIN_SEARCHES_PER_CORE) as f32);
-    }
-
-    /// At least one search runs for each core.
-    fn count_permits(&self, call_count: usize) -> u32 {
-        (call_count as f32 * (1.0 + self.state.lock().added_weight)).min(MAX_CALLS_PER_CORE as f32) as u32
     }
 
     /// Returns how many of the first shards of `index` are searched on their own replicas. A new shard of a busy index
@@ -136,16 +179,20 @@ impl FanOut {
 
 #[cfg(test)]
 mod tests {
-    use dunlin_core::ErrorKind;
+    use dunlin_core::{ErrorKind, TimeRange};
     use futures::FutureExt;
 
     use super::*;
 
+    fn create_request(shard_count: usize) -> FanOutRequest {
+        FanOutRequest { shard_count, is_congested: true, is_saturated: true, ..FanOutRequest::default() }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn refuses_waiting_searches_only_while_others_are_answered() {
         let environment = &Environment::create_seeded(0);
-        let (fan_out, class) = (FanOut::new(environment), (SearchPriority::default(), true));
-        let admit_search = |max_timeout| fan_out.admit_search(environment, class, 32, max_timeout);
+        let (fan_out, request) = (FanOut::new(environment), create_request(32));
+        let admit_search = |max_timeout| fan_out.admit_search(environment, request, max_timeout);
         let searches = (0..4).map(|_| admit_search(Duration::MAX));
         let mut permits = futures::future::try_join_all(searches).await.unwrap();
         assert!(permits.iter().all(Option::is_some) && admit_search(Duration::MAX).await.unwrap().is_none());
@@ -167,12 +214,51 @@ mod tests {
         assert!(admit_search(Duration::MAX).await.unwrap().is_some());
     }
 
+    /// The number of searches like `request` that pass their gate at once.
+    fn count_admitted(environment: &Environment, fan_out: &FanOut, request: FanOutRequest) -> usize {
+        let admit_search = |_| fan_out.admit_search(environment, request, Duration::MAX).now_or_never();
+        (0..1_000).map_while(admit_search).collect::<Vec<_>>().len()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn congestion_bounds_searches_by_their_cost_and_costly_ones_delay_no_cheap_one() {
+        let environment = &Environment::create_seeded(0);
+        let fan_out = &FanOut::new(environment);
+        let [cheap, costly] = [(1, 32), (1 << 40, 900)].map(|(end, cost_millis)| {
+            let class = CostClass::new(&Default::default(), Default::default(), TimeRange { start: 0, end });
+            fan_out.record_cost(class, Duration::from_millis(cost_millis), true);
+            FanOutRequest { class, ..create_request(4) }
+        });
+        let count_after_period = async |is_saturated| {
+            for _ in 0..200 {
+                environment.sleep(Duration::from_millis(100)).await;
+                fan_out
+                    .select_gate(FanOutRequest { is_saturated, ..cheap }, environment.get_monotonic_time());
+            }
+            [cheap, costly].map(|request| {
+                count_admitted(environment, fan_out, FanOutRequest { is_saturated, ..request })
+            })
+        };
+        assert_eq!(count_after_period(false).await, [32, 32]);
+        assert_eq!(count_after_period(true).await, [8, 2]);
+        let costly_searches = (0..2).map(|_| fan_out.admit_search(environment, costly, Duration::MAX));
+        let permits = futures::future::try_join_all(costly_searches).await.unwrap();
+        assert_eq!([cheap, costly].map(|request| count_admitted(environment, fan_out, request)), [8, 0]);
+        drop(permits);
+        assert_eq!(
+            count_admitted(environment, fan_out, FanOutRequest { root_share: Some(0.25), ..cheap }),
+            32
+        );
+        assert_eq!(count_after_period(false).await, [32, 32]);
+    }
+
     #[tokio::test]
     async fn refusals_by_replicas_lower_the_bound_until_answers_restore_it() {
         let fan_out = FanOut::new(&Environment::create_seeded(0));
+        let count_permits = || fan_out.select_gate(create_request(8), MonotonicTime::default()).1;
         (0..100).for_each(|_| fan_out.record_replica_refusal(8));
-        assert_eq!(fan_out.count_permits(8), MAX_CALLS_PER_CORE as u32);
+        assert_eq!(count_permits(), MAX_CALLS_PER_CORE);
         (0..300).for_each(|_| fan_out.record_answer(MonotonicTime::default()));
-        assert_eq!(fan_out.count_permits(8), 8);
+        assert_eq!(count_permits(), 8);
     }
 }

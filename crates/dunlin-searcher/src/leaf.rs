@@ -588,7 +588,11 @@ impl SearcherNode {
                 RequestCost { cpu_time: ticket.get_used_time(), ..RequestCost::default() },
             );
             let read_counts = *ticket.limits.read_counts.lock();
-            Ok(LeafResponse { cpu_time: ticket.get_used_time(), read_counts, ..execution.into_response() })
+            Ok(LeafResponse {
+                cpu_time: ticket.get_total_cpu_time(),
+                read_counts,
+                ..execution.into_response()
+            })
         };
         self.run_with_deadline(header, serve).await
     }

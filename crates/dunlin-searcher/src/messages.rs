@@ -75,6 +75,8 @@ pub(crate) struct RequestHeader {
     pub search_id: u64,
     pub class: SearchClass,
     pub priority: SearchPriority,
+    /// See `Ticket::set_bounded`.
+    pub is_bounded: bool,
     /// Until the search's deadline, when the request was created.
     pub remaining_time: Duration,
     pub max_source_bytes: Option<usize>,

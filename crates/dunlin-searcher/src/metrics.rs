@@ -30,6 +30,7 @@ pub(crate) struct SearchMetrics {
     pub index_sets: Counter,
     pub excluded_segments: Counter,
     pub result_cache_hits: Counter,
+    pub cell_hits: Counter,
     pub admitted: Gauge,
     pub index_bytes: Gauge,
     pub queue_delay_seconds: Gauge<f64, AtomicU64>,
@@ -81,6 +82,7 @@ impl SearchMetrics {
                 "result_cache_hits",
                 "Segments and runs answered from the result cache",
             ),
+            cell_hits: add_counter("search_cell_hits", "Runs of segments answered from their cells"),
             index_bytes: add_gauge("search_index_bytes", "Memory of the indexes of segments and runs"),
             admitted: add_gauge("searches_in_progress", "Searches and leaf requests in progress"),
             queue_delay_seconds: environment.register_metric(

@@ -58,6 +58,8 @@ pub(crate) struct SearcherNode {
     pub fan_outs: BoundedCache<(IndexUuid, u64), Arc<FanOut>>,
     /// Its one permit is held while this root has key filters built.
     pub filter_builds: Arc<Semaphore>,
+    /// Bounds the concurrent builds of the indexes of runs.
+    pub run_builds: Arc<Semaphore>,
     pub directories: DirectoryLists,
     pub load_meter: LoadMeter,
     pub search_costs: SearchCosts,

@@ -31,6 +31,9 @@ const DELAY_HALF_LIFE: Duration = Duration::from_millis(500);
 const DELAY_SAMPLE_WEIGHT: f64 = 0.25;
 /// Work leaves its first replica, and the results cached there, only to save this much waiting.
 const WARM_CHOICE_MARGIN: Duration = Duration::from_millis(2);
+/// A response from a peer with a longer delay counts as congestion for `CONGESTION_PERIOD`.
+const MIN_CONGESTED_DELAY: Duration = Duration::from_millis(50);
+const CONGESTION_PERIOD: Duration = Duration::from_millis(200);
 const TYPICAL_REQUEST_COST: Duration = Duration::from_millis(2);
 const SUSPECT_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A probe that is answered within this time shows a slow peer or network, not a failure.
@@ -135,6 +138,8 @@ struct State {
     slowest_probe: (Duration, MonotonicTime),
     /// A moving average over the requests to all peers, each up to `MAX_PROBE_DELAY`.
     request_duration: Duration,
+    /// Until then [`Peers::has_delayed_peer`] holds.
+    delay_end_time: MonotonicTime,
 }
 
 pub(crate) struct Peers {
@@ -219,6 +224,11 @@ impl Peers {
     pub(crate) fn get_delay(&self, node: NodeId) -> Duration {
         let now = self.environment.get_monotonic_time();
         self.state.lock().peers.get(&node).map_or(Duration::ZERO, |peer| peer.get_delay(now))
+    }
+
+    /// Whether requests to any peer have lately waited over `MIN_CONGESTED_DELAY`.
+    pub(crate) fn has_delayed_peer(&self) -> bool {
+        self.environment.get_monotonic_time() < self.state.lock().delay_end_time
     }
 
     /// Takes the nodes to offer a request to from `ranked`: suspects last, and the second choice first if
@@ -318,7 +328,7 @@ impl Peers {
         let start_time = self.environment.get_monotonic_time();
         let reply = self.membership.get_rpc_client().call(&member.rpc_address, request, timeout).await?;
         let now = self.environment.get_monotonic_time();
-        self.update_peer(member.id, |peer| {
+        let delay = self.update_peer(member.id, |peer| {
             peer.last_response_time = now;
             let transit_time =
                 (now - start_time).saturating_sub(Duration::from_micros(reply.service_micros.into()));
@@ -327,7 +337,11 @@ impl Peers {
                 peer.record_delay(transit_time + Duration::from_micros(reply.queue_delay_micros.into()), now);
             }
             peer.is_suspect = false;
+            peer.get_delay(now)
         });
+        if delay > MIN_CONGESTED_DELAY {
+            self.state.lock().delay_end_time = now + CONGESTION_PERIOD;
+        }
         Ok(reply.body)
     }
 

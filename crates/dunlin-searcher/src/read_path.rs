@@ -93,6 +93,7 @@ impl SearcherNode {
             search_id: ticket.search_id,
             class: ticket.get_class(),
             priority: ticket.priority,
+            is_bounded: ticket.is_bounded(),
             remaining_time: deadline - self.environment.get_monotonic_time(),
             max_source_bytes: ticket.limits.max_source_bytes,
             failed_prefixes: ticket.get_failed_prefixes(),
@@ -102,6 +103,7 @@ impl SearcherNode {
     pub(crate) fn admit_from_header(&self, header: &RequestHeader) -> Result<Ticket> {
         let ticket = self.scheduler.admit_leaf_request(header.tenant, header.priority)?;
         ticket.set_class(header.class);
+        ticket.set_bounded(header.is_bounded);
         Ok(ticket
             .with_search_id(header.search_id)
             .with_timeout(Some(header.remaining_time))

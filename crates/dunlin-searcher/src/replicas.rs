@@ -21,7 +21,7 @@ const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(50);
 /// replicas report to an old report that still includes it.
 const SURGE_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const SURGE_DURATION: Duration = Duration::from_secs(3);
-const TRANSFERRED_BYTES_PER_CPU_SECOND: f64 = 70e6;
+pub(crate) const TRANSFERRED_BYTES_PER_CPU_SECOND: f64 = 70e6;
 /// Bounds what a new replica loads before it serves, as a share of the cache.
 const CACHE_SHARE_DIVISOR: u64 = 2;
 /// Searches on both nodes wait behind at most one such batch.

@@ -4,6 +4,7 @@
 //! on a new one. A response that may lack anything has a failure or `timed_out`, and is returned only to a
 //! caller that allows partial results.
 
+mod admission;
 mod by_set;
 mod by_shard;
 mod nested_terms;
@@ -31,6 +32,7 @@ use dunlin_views::{Resolved, Snapshot, SnapshotRequest};
 use futures::future::{maybe_done, try_join_all};
 
 use crate::dispatch::TaskGroup;
+use crate::fan_out::FanOut;
 use crate::leaf::{Execution, create_step_options, is_segment_failure};
 use crate::load_meter::RequestCost;
 use crate::messages::{LeafRequest, RootRequest, RootResponse, RootTarget, SegmentTask};
@@ -190,27 +192,14 @@ impl RootSearch<'_> {
             .map_err(|error| if is_segment_failure(&error) { create_incomplete_error(error) } else { error })
     }
 
-    /// Returns the response and the number of its leaf requests.
-    async fn search_current_views(&self) -> Result<Resolved<(SearchResponse, u32)>> {
+    /// Returns the response and the number of its leaf requests. The search has waited since `start_time`. `fan_out` learns the
+    /// kinds of the views.
+    async fn search_own_views(
+        &self,
+        fan_out: Option<&FanOut>,
+        start_time: MonotonicTime,
+    ) -> Result<Resolved<(SearchResponse, u32)>> {
         let environment = &self.node.environment;
-        let start_time = environment.get_monotonic_time();
-        // The permit also covers the fallback below, so that failures let no more searches in.
-        let fan_out = self.find_fan_out();
-        let permit;
-        if let Some(fan_out) = &fan_out {
-            let admission = fan_out.admit_search(
-                environment,
-                (self.ticket.priority, self.node.scheduler.is_congested()),
-                self.indexes[0].shards.len(),
-                (self.deadline - start_time) / 2,
-            );
-            permit = self.ticket.measure_phase(Phase::Leaves, admission).await?;
-            if permit.is_some()
-                && let Some(searched) = Box::pin(self.search_by_shard(fan_out)).await?
-            {
-                return Ok(Resolved::Current(searched));
-            }
-        }
         let mut restart_count = 0;
         // The last restarts need committed views, which sets do not have.
         while self.indexes.len() >= self.node.config.min_set_index_count
@@ -246,7 +235,7 @@ impl RootSearch<'_> {
                     Resolved::Current(snapshot) => snapshot,
                     Resolved::Stale(indexes) => return Ok(Resolved::Stale(indexes)),
                 };
-            if let Some(fan_out) = &fan_out {
+            if let Some(fan_out) = fan_out {
                 let parts = snapshot.parts.iter().map(|part| (part.shard, part.first_values.clone()));
                 *fan_out.shard_kinds.lock() = Arc::new(ShardKinds::default().apply_changes(parts));
             }

@@ -33,7 +33,7 @@ pub(crate) struct Run {
 }
 
 pub(crate) fn may_join_run(summary: &SegmentSummary, config: &SearcherConfig) -> bool {
-    summary.byte_count >= config.min_run_segment_bytes
+    (summary.byte_count >= config.min_run_segment_bytes || summary.row_count >= config.min_run_segment_rows)
         && summary.time_range.end.saturating_sub(summary.time_range.start) <= MAX_MEMBER_SPAN
 }
 
@@ -70,7 +70,7 @@ pub(crate) fn form_runs(
 }
 
 impl Run {
-    fn new(members: Vec<SegmentSummary>) -> Self {
+    pub(crate) fn new(members: Vec<SegmentSummary>) -> Self {
         let time_range =
             members.iter().fold(TimeRange::EMPTY, |range, member| range.extend(member.time_range));
         let (layout, scan_count, is_building) = Default::default();

@@ -255,6 +255,7 @@ impl Searcher {
             background_loads: Arc::new(tokio::sync::Semaphore::new(16)),
             fan_outs: create_cache(1 << 20, |_| 128),
             filter_builds: Arc::new(tokio::sync::Semaphore::new(1)),
+            run_builds: Arc::new(tokio::sync::Semaphore::new(environment.get_core_count().div_ceil(2))),
             load_meter: LoadMeter::default(),
             search_costs: SearchCosts::default(),
             demands: Default::default(),

@@ -31,6 +31,8 @@ const CACHE_BYTES_PER_UNIT_ROW: u64 = 64;
 const TIER_BYTES_PER_UNIT_ROW: u64 = 1_024;
 /// The period of a home has this share of `partition_rows` for each core.
 const FETCH_ROW_DIVISOR: u64 = 4;
+/// A segment is dense if it has a row for this many of the shard's operations that it spans.
+const MAX_DENSE_OPERATIONS_PER_ROW: u64 = 8;
 
 /// The finalizer of SplitMix64, over two inputs.
 pub(crate) fn mix_hashes(first: u64, second: u64) -> u64 {
@@ -53,18 +55,30 @@ pub fn compute_shard_unit(index: IndexUuid, shard: ShardId) -> UnitKey {
     UnitKey::from_shard(mix_hashes(hash_index(index), shard.0.into()), shard)
 }
 
-/// The slot that a segment shares with its neighbours in time, one to two times `period_rows` rows in all.
+/// Identifies the period of time that a segment shares with its neighbours, one to two times `period_rows` rows in all.
 ///
 /// It depends on the segment alone, so no segment changes slots as its index grows.
-fn compute_slot(index: IndexUuid, summary: &SegmentSummary, period_rows: u64) -> UnitKey {
-    let SegmentSummary { id, time_range, row_count, .. } = summary;
+fn hash_time_period(summary: &SegmentSummary, period_rows: u64) -> u64 {
+    let SegmentSummary { time_range, row_count, .. } = summary;
     let row_interval = time_range.end.abs_diff(time_range.start) / u64::from(*row_count).max(1);
     let length_bits = row_interval.saturating_mul(period_rows).max(1).ilog2().min(61) + 1;
-    let period = mix_hashes((time_range.end >> length_bits) as u64, length_bits.into());
-    UnitKey::new(
-        mix_hashes(mix_hashes(compute_shard_unit(index, id.shard).0, period) % SLOT_COUNT, SLOT_COUNT),
-        false,
-    )
+    mix_hashes((time_range.end >> length_bits) as u64, length_bits.into())
+}
+
+/// Identifies a period of `operation_count` sequence numbers. `None` unless the segment is dense. On a busy shard, lines that
+/// are a minute late make segments overlap many times, so a period of time would hold many times the intended rows.
+fn find_sequence_period(summary: &SegmentSummary, operation_count: u64) -> Option<u64> {
+    let (length, row_count) =
+        (summary.max_sequence.0.abs_diff(summary.min_sequence.0) + 1, u64::from(summary.row_count));
+    (row_count..=row_count * MAX_DENSE_OPERATIONS_PER_ROW)
+        .contains(&length)
+        .then(|| summary.max_sequence.0 / operation_count.max(1))
+}
+
+/// The slot that a segment shares with the others of its `period`.
+fn compute_slot(index: IndexUuid, summary: &SegmentSummary, period: u64) -> UnitKey {
+    let shard_unit = compute_shard_unit(index, summary.id.shard);
+    UnitKey::new(mix_hashes(mix_hashes(shard_unit.0, period) % SLOT_COUNT, SLOT_COUNT), false)
 }
 
 /// The unit of `index` on `shard`, as far as it is known without a view. A large index that is not in `table` yet
@@ -135,17 +149,21 @@ impl PlacementRules<'_> {
             }
         }
         let home_rows = (config.partition_rows / FETCH_ROW_DIVISOR).saturating_mul(self.core_count);
+        let home_operation_count = home_rows.max(config.partition_rows).saturating_mul(2);
         let unit = match row_count > max_local_rows / RANGE_ROW_DIVISOR {
             true => compute_shard_unit(uuid, shard),
             false => find_unit(table, index, shard),
         };
         move |summary| {
             let is_large = summary.row_count >= config.min_distributed_segment_rows;
-            let compute_home = || compute_slot(uuid, summary, home_rows);
+            let compute_home = || {
+                let period = find_sequence_period(summary, home_operation_count);
+                compute_slot(uuid, summary, period.unwrap_or_else(|| hash_time_period(summary, home_rows)))
+            };
             if is_large && summary.time_range.end < unit_start {
                 let unit = match summary.time_range.end >= recent_start {
                     true => compute_home(),
-                    false => compute_slot(uuid, summary, config.partition_rows),
+                    false => compute_slot(uuid, summary, hash_time_period(summary, config.partition_rows)),
                 };
                 return SegmentPlacement { unit, fetch_unit: None };
             }
@@ -177,6 +195,21 @@ mod tests {
         }
     }
 
+    fn create_summary(number: u64, row_count: u32, time_range: TimeRange) -> SegmentSummary {
+        SegmentSummary {
+            id: SegmentId { shard: ShardId(1), epoch: Epoch(1), number },
+            row_count,
+            time_range,
+            byte_count: 0,
+            min_sequence: Default::default(),
+            max_sequence: Default::default(),
+            footer: ChunkRange { offset: 0, length: 0 },
+            client_id_count: 0,
+            filter_chunk_length: 0,
+            filter_chunk_count: 0,
+        }
+    }
+
     /// Places one segment of `row_count` rows for each of the `minute_count` minutes before time 0, newest first.
     fn place_segments(minute_count: i64, row_count: u32) -> Vec<SegmentPlacement> {
         place_segments_in_tier(minute_count, row_count, 16)
@@ -188,18 +221,8 @@ mod tests {
         searcher_count: u64,
     ) -> Vec<SegmentPlacement> {
         let create_entry = |minute: i64| {
-            let summary = SegmentSummary {
-                id: SegmentId { shard: ShardId(1), epoch: Epoch(1), number: minute as u64 },
-                row_count,
-                time_range: TimeRange { start: -(minute + 1) * MINUTE, end: -minute * MINUTE },
-                byte_count: 0,
-                min_sequence: Default::default(),
-                max_sequence: Default::default(),
-                footer: ChunkRange { offset: 0, length: 0 },
-                client_id_count: 0,
-                filter_chunk_length: 0,
-                filter_chunk_count: 0,
-            };
+            let time_range = TimeRange { start: -(minute + 1) * MINUTE, end: -minute * MINUTE };
+            let summary = create_summary(minute as u64, row_count, time_range);
             Arc::new(SegmentEntry { summary, location: SegmentLocation::Fresh, deletes: None })
         };
         let segments: Vec<_> = (0..minute_count).map(create_entry).collect();
@@ -221,6 +244,38 @@ mod tests {
         let table = AssignmentTable { range_starts: ["b".to_owned()].into(), ..AssignmentTable::default() };
         let units = ["a", "az", "b", "c"].map(|name| find_unit(&table, &create_index(name), ShardId(1)));
         assert!(units[0] == units[1] && units[1] != units[2] && units[2] == units[3]);
+    }
+
+    #[test]
+    fn late_lines_do_not_enlarge_the_homes_of_a_busy_shard() {
+        // Each segment has the 100,000 rows of 10 s, and some that are a minute late.
+        let create_entry = |number: u64| {
+            let end = (number as i64 - 360) * MINUTE / 6;
+            let mut summary = create_summary(number, 100_000, TimeRange { start: end - MINUTE * 7 / 6, end });
+            (summary.min_sequence.0, summary.max_sequence.0) = (number * 102_000, (number + 1) * 102_000 - 1);
+            Arc::new(SegmentEntry { summary, location: SegmentLocation::Fresh, deletes: None })
+        };
+        let segments: Vec<_> = (0..360).rev().map(create_entry).collect();
+        let (table, config, index) =
+            (&AssignmentTable::default(), &SearcherConfig::default(), create_index("logs"));
+        let rules = PlacementRules {
+            config,
+            core_count: 8,
+            cache_bytes: 4 << 30,
+            searcher_count: 5,
+            recent_start: -65 * MINUTE,
+        };
+        let place_segment = rules.create_placer(table, &index, ShardId(1), &segments);
+        let mut row_counts = std::collections::BTreeMap::<UnitKey, u32>::new();
+        for entry in &segments {
+            let placement = place_segment(&entry.summary);
+            *row_counts.entry(placement.fetch_unit.unwrap_or(placement.unit)).or_default() +=
+                entry.summary.row_count;
+        }
+        assert!(
+            row_counts.len() < 14 && row_counts.values().all(|count| *count < 5_000_000),
+            "{row_counts:?}"
+        );
     }
 
     #[test]

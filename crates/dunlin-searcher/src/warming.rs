@@ -256,7 +256,7 @@ impl SearcherNode {
         segments.sort_by(|first, second| second.0.total_cmp(&first.0));
         let cache = &self.reads.loader.cache;
         let mut memory_bytes = (cache.get_memory_capacity() / 100 * self.config.warm_cache_percent)
-            .min(self.reads.count_spare_bytes());
+            .min(self.count_whole_bytes(segments.iter().map(|(_, segment)| &segment.task)));
         let mut total_bytes = memory_bytes + cache.get_disk_capacity() / 100 * WARM_DISK_PERCENT;
         let take_bytes = |free_bytes: &mut u64, segment: &HomeSegment| {
             let remainder = free_bytes.checked_sub(segment.task.entry.summary.byte_count);
@@ -285,6 +285,23 @@ impl SearcherNode {
         }
         due_segments.sort_by(|first, second| first.priority.total_cmp(&second.priority));
         due_segments
+    }
+
+    /// The bytes of the first of `tasks` that fit in memory whole, beside the searched columns of the others.
+    fn count_whole_bytes<'a>(&self, tasks: impl Iterator<Item = &'a SegmentTask> + Clone) -> u64 {
+        let get_searched_bytes = |task: &SegmentTask| match task.placement.unit.is_shard_unit() {
+            // `count_spare_bytes` excludes them already.
+            true => 0,
+            false => self.reads.working_set.get_searched_segment_bytes(task.entry.summary.id),
+        };
+        let mut spare_bytes =
+            self.reads.count_spare_bytes().saturating_sub(tasks.clone().map(get_searched_bytes).sum());
+        let take_bytes = |task: &SegmentTask| {
+            let byte_count = task.entry.summary.byte_count;
+            spare_bytes = spare_bytes.checked_sub(byte_count.saturating_sub(get_searched_bytes(task)))?;
+            Some(byte_count)
+        };
+        tasks.filter_map(take_bytes).sum()
     }
 
     async fn load_home_segments(&self) {

@@ -25,6 +25,8 @@ const MIN_COPIED_READ_COUNT: u16 = 3;
 struct ChunkUse {
     read_count: u16,
     remaining_interval_count: u8,
+    /// Whether a search has read it, and not only a fetch.
+    is_searched: bool,
 }
 
 struct SegmentUse {
@@ -32,6 +34,8 @@ struct SegmentUse {
     source: SegmentSource,
     chunks: HashMap<ChunkRange, ChunkUse>,
     byte_count: u64,
+    /// Of the chunks with `is_searched`.
+    searched_bytes: u64,
 }
 
 #[derive(Default)]
@@ -59,7 +63,8 @@ impl WorkingSet {
         if *chunk_count >= MAX_CHUNK_COUNT {
             return;
         }
-        let create_segment = || SegmentUse { source, chunks: HashMap::default(), byte_count: 0 };
+        let create_segment =
+            || SegmentUse { source, chunks: HashMap::default(), byte_count: 0, searched_bytes: 0 };
         let segment = segments.entry(source.segment).or_insert_with(create_segment);
         segment.source = source;
         for range in chunks {
@@ -68,6 +73,9 @@ impl WorkingSet {
                 segment.byte_count += u64::from(range.length);
                 ChunkUse::default()
             });
+            if interval_count == RETAINED_INTERVAL_COUNT && !std::mem::replace(&mut chunk.is_searched, true) {
+                segment.searched_bytes += u64::from(range.length);
+            }
             chunk.read_count = chunk.read_count.saturating_add(1);
             chunk.remaining_interval_count = chunk.remaining_interval_count.max(interval_count);
         }
@@ -112,6 +120,8 @@ impl WorkingSet {
                     chunk.remaining_interval_count > 0
                 });
                 segment.byte_count = segment.chunks.keys().map(|range| u64::from(range.length)).sum();
+                let searched = segment.chunks.iter().filter(|(_, chunk)| chunk.is_searched);
+                segment.searched_bytes = searched.map(|(range, _)| u64::from(range.length)).sum();
                 !segment.chunks.is_empty()
             });
             state.chunk_count = state.segments.values().map(|segment| segment.chunks.len()).sum();
@@ -123,6 +133,11 @@ impl WorkingSet {
         state.shard_unit_bytes =
             units.iter().filter(|(unit, _)| unit.is_shard_unit()).map(|(_, bytes)| bytes).sum();
         units
+    }
+
+    /// Without the chunks that only fetches have read.
+    pub(crate) fn get_searched_segment_bytes(&self, segment: SegmentId) -> u64 {
+        self.0.lock().segments.get(&segment).map_or(0, |segment| segment.searched_bytes)
     }
 
     /// The bytes of shard units. Homes hold another copy of most of them.

@@ -40,11 +40,21 @@ pub trait IndexBudget {
     fn reserve_bytes(&self, byte_count: usize) -> bool;
     fn release_bytes(&self, byte_count: usize);
 
-    /// Called when an index is worth its build. If this returns false, the next search asks again. An index `is_optional`
-    /// if it only speeds up the scan of another.
-    fn request_build(&self, _is_optional: bool) -> bool {
+    /// Called when an index is worth its build. If this returns false, the next search asks again.
+    fn request_build(&self, _rank: IndexRank) -> bool {
         true
     }
+}
+
+/// Descending by the CPU time that a byte of the index saves.
+#[derive(Clone, Copy, PartialEq)]
+pub enum IndexRank {
+    /// Without it the row groups are scanned.
+    Primary,
+    /// It speeds up the scan of a primary index.
+    Postings,
+    /// It speeds up the scan of postings. There can be one for each pair of columns.
+    Projection,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,9 +70,12 @@ enum IndexKey {
 }
 
 impl IndexKey {
-    /// Whether the index only speeds up the scan of another.
-    fn is_optional(self) -> bool {
-        matches!(self, Self::Postings(_) | Self::Projection(..))
+    fn get_rank(self) -> IndexRank {
+        match self {
+            Self::Postings(_) => IndexRank::Postings,
+            Self::Projection(..) => IndexRank::Projection,
+            _ => IndexRank::Primary,
+        }
     }
 
     /// The cost of the build, in scans of the whole segment.
@@ -110,6 +123,17 @@ impl SegmentIndexes {
         keys.iter().zip(slots).any(|entry| {
             matches!(entry, (IndexKey::Values(id) | IndexKey::HashedPostings(id), Slot::Built(_)) if *id == column)
         })
+    }
+
+    /// Returns the bytes that the projections had reserved. The caller releases them.
+    pub fn remove_projections(&self) -> usize {
+        let remove_projection = |slot: &mut Slot| {
+            let Slot::Built(index) = slot else { return None };
+            let byte_count = size_of::<PackedCodes>() + index.downcast_ref::<PackedCodes>()?.get_heap_size();
+            *slot = Slot::Counting { scanned_row_count: 0 };
+            Some(byte_count)
+        };
+        self.lock_slots().1.iter_mut().filter_map(remove_projection).sum()
     }
 
     /// As [`IndexReader::find_letter_pairs`], but counts no scan.
@@ -200,8 +224,8 @@ impl IndexReader<'_> {
     fn compute_build_threshold(&self, key: IndexKey) -> u64 {
         let row_count = u64::from(self.get_row_count());
         let IndexSource::Segment(segment, _) = self.source else {
-            // The columns of an optional index have recurred already.
-            return row_count * if key.is_optional() { 1 } else { key.get_build_cost() };
+            // The columns of any other index have recurred already.
+            return row_count * if key.get_rank() == IndexRank::Primary { key.get_build_cost() } else { 1 };
         };
         let id = segment.get_summary().id;
         let fraction = (id.number ^ u64::from(id.shard.0) << 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
@@ -231,7 +255,7 @@ impl IndexReader<'_> {
                 Slot::Counting { scanned_row_count } => {
                     *scanned_row_count += self.rows.len() as u64;
                     let is_due = builds_eagerly || *scanned_row_count >= self.compute_build_threshold(key);
-                    if !is_due || !budget.request_build(key.is_optional()) {
+                    if !is_due || !budget.request_build(key.get_rank()) {
                         return Ok(None);
                     }
                 }

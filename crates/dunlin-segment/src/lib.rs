@@ -57,7 +57,7 @@ pub use first_values::{
     parse_template_date, record_first_values,
 };
 pub use index::{
-    CodedColumn, ColumnStatistics, ExactValue, IndexAccess, IndexBudget, IndexReader, IndexSource,
+    CodedColumn, ColumnStatistics, ExactValue, IndexAccess, IndexBudget, IndexRank, IndexReader, IndexSource,
     LetterPairs, MAX_INDEXED_ROWS, RowFilter, RunLayout, RunSegments, SegmentIndexes, SegmentVisitor,
 };
 pub use interner::Interner;

@@ -288,7 +288,7 @@ impl FieldQuery {
 }
 
 impl Query {
-    pub(crate) fn visit_field_queries(&self, visit: &mut dyn FnMut(&FieldQuery)) {
+    pub fn visit_field_queries(&self, visit: &mut dyn FnMut(&FieldQuery)) {
         match self {
             Self::Field(query) => visit(query),
             Self::ConstantScore(query) | Self::Boost { query, .. } => query.visit_field_queries(visit),

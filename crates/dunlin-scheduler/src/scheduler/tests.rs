@@ -337,3 +337,21 @@ async fn backlog_that_shrinks_is_no_overload() {
     let (backlog, searches) = futures::join!(backlog, join_all(searches));
     assert!(backlog.iter().chain(&searches).all(Result::is_ok));
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_scan_among_the_leaves_of_bounded_searches_causes_no_refusal() {
+    for is_bounded in [false, true] {
+        let scheduler = create_scheduler(SchedulerConfig::default());
+        let admit_leaf = || {
+            let ticket = scheduler.admit_leaf_request(1, SearchPriority::default())?;
+            ticket.set_bounded(is_bounded);
+            ticket.admit_work(MILLISECOND).map(|()| ticket)
+        };
+        let tickets = Vec::from_iter((0..40).map(|_| admit_leaf().unwrap()));
+        for _ in 0..4 {
+            let _slot = tickets[0].acquire_slot(Lane::Pool).await;
+            scheduler.environment.sleep(MILLISECOND * 500).await;
+        }
+        assert_eq!(admit_leaf().is_ok(), is_bounded);
+    }
+}

@@ -5,7 +5,9 @@ use std::sync::atomic::Ordering;
 
 use dunlin_core::{Result, SegmentSummary};
 use dunlin_query::{PartialResult, SearchPlan};
-use dunlin_segment::{IndexBudget, MissingChunks, ReadResult, RunLayout, RunSegments, SegmentVisitor};
+use dunlin_segment::{
+    IndexBudget, IndexRank, MissingChunks, ReadResult, RunLayout, RunSegments, SegmentVisitor,
+};
 
 use crate::column_indexes::{BuildMode, IndexedRun};
 use crate::reading::SegmentReads;
@@ -53,7 +55,9 @@ impl RunSearch {
             Some(None) => return Ok(RunOutcome::default()),
             None => {
                 let scan_count = run.scan_count.fetch_add(1, Ordering::Relaxed);
-                let is_build_due = scan_count >= MIN_LAYOUT_SCAN_COUNT || handle.get_access().builds_eagerly;
+                let is_build_due = (scan_count >= MIN_LAYOUT_SCAN_COUNT
+                    || handle.get_access().builds_eagerly)
+                    && handle.may_build(IndexRank::Primary);
                 return Ok(RunOutcome { result: None, is_build_due });
             }
         };

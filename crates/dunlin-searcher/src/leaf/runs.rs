@@ -29,6 +29,8 @@ const MAX_FAST_RUN_DURATION: Duration = Duration::from_micros(500);
 const MAX_INLINE_RUN_DURATION: Duration = Duration::from_millis(4);
 /// Each search converts each deleted row, so with more of them the members are searched one by one.
 const MAX_DELETED_ROW_COUNT: u64 = 8_192;
+/// While searches wait longer for a core, the background pool gets none. Without the builds that overload would last.
+const MAX_BACKGROUND_BUILD_QUEUE_DELAY: Duration = Duration::from_millis(20);
 
 /// A run, and the tasks of its members in the search's time range.
 struct RunTasks {
@@ -53,6 +55,7 @@ impl Execution<'_> {
         for run in &mut runs {
             slot.acquire().await;
             if let Some(result) = self.find_cell(run)? {
+                self.node.metrics.cell_hits.inc();
                 self.merge_cached_result(&result)?;
                 run.role = RunRole::from_result(&result, self.request.get_hit_limit());
                 continue;
@@ -247,13 +250,15 @@ impl Execution<'_> {
         }
         let (environment, reads, tenant) =
             (self.node.environment.clone(), self.node.reads.clone(), self.ticket.get_tenant());
+        let priority = match self.node.scheduler.get_queue_delay() > MAX_BACKGROUND_BUILD_QUEUE_DELAY {
+            true => CpuPriority::Foreground,
+            false => CpuPriority::Background,
+        };
+        let builds = self.node.run_builds.clone();
         self.node.environment.spawn_task(async move {
+            let _permit = builds.acquire().await;
             // A failed build costs only time.
-            drop(
-                environment
-                    .run_tenant_job(CpuPriority::Background, tenant, move || search.build_indexes(&reads))
-                    .await,
-            );
+            drop(environment.run_tenant_job(priority, tenant, move || search.build_indexes(&reads)).await);
             indexed.get_run().is_building.store(false, Ordering::Release);
         });
     }

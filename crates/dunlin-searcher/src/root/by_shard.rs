@@ -17,7 +17,6 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 
 use super::{RootSearch, run_distributed};
-use crate::config::RECENT_SPAN;
 use crate::fan_out::FanOut;
 use crate::leaf::Execution;
 use crate::load_meter::RequestCost;
@@ -25,7 +24,7 @@ use crate::messages::{ShardSearchRequest, ShardSearchResponse};
 use crate::node::SearcherNode;
 use crate::peers::AttemptError;
 use crate::prefetch::prefetch_announced_segments;
-use crate::routing::{can_search_by_shard, compute_time_range};
+use crate::routing::compute_time_range;
 use crate::shard_kinds::{ShardKinds, hash_first_values};
 use crate::units::compute_shard_unit;
 use crate::{SearchResponse, ShardFailure};
@@ -34,20 +33,6 @@ use crate::{SearchResponse, ShardFailure};
 const SHARD_VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl RootSearch<'_> {
-    /// Returns `None` unless the search can run shard by shard.
-    pub(super) fn find_fan_out(&self) -> Option<Arc<FanOut>> {
-        let environment = &self.node.environment;
-        let is_recent = self.time_range.start >= environment.get_wall_time().saturating_sub(RECENT_SPAN);
-        if !can_search_by_shard(self.indexes, self.request, self.options, is_recent) {
-            return None;
-        }
-        let create_fan_out = || Result::<_>::Ok(Arc::new(FanOut::new(environment)));
-        self.node
-            .fan_outs
-            .get_or_insert_with(&(self.indexes[0].uuid, self.ticket.get_tenant()), create_fan_out)
-            .ok()
-    }
-
     /// Returns `None` if the search must run on the root's own views. A partial result needs those, so a
     /// search that allows one spends only half of its time here.
     pub(super) async fn search_by_shard(&self, fan_out: &FanOut) -> Result<Option<(SearchResponse, u32)>> {
@@ -177,7 +162,6 @@ impl RootSearch<'_> {
         for (_, fetched) in ticket.measure_phase(Phase::Fetch, fetch).await? {
             rows.extend(fetched?);
         }
-        fan_out.record_answer(environment.get_monotonic_time());
         let shard_count = shards.len() as u32;
         Ok(Some(SearchResponse {
             result,
@@ -222,7 +206,7 @@ impl SearcherNode {
         self.load_meter
             .record_cost(&[unit], RequestCost { cpu_time: ticket.get_used_time(), ..RequestCost::default() });
         let response = response.map(|response| ShardSearchResponse {
-            cpu_time: ticket.get_used_time(),
+            cpu_time: ticket.get_total_cpu_time(),
             read_counts: *ticket.limits.read_counts.lock(),
             ..response
         });

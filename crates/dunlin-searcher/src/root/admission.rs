@@ -1,0 +1,105 @@
+//! Passes the searches of one index with several shards through their [`FanOut`], and tells it what they cost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dunlin_cluster::Role;
+use dunlin_core::Result;
+use dunlin_query::RequestKind;
+use dunlin_scheduler::Phase;
+use dunlin_views::Resolved;
+
+use super::RootSearch;
+use crate::SearchResponse;
+use crate::config::RECENT_SPAN;
+use crate::fan_out::{CostClass, FanOut, FanOutRequest};
+use crate::replicas::TRANSFERRED_BYTES_PER_CPU_SECOND;
+use crate::routing::can_search_by_shard;
+
+/// While every searcher uses less of its cores, searches wait for something that a bound on their cost does not relieve.
+const MIN_SATURATED_LOAD_PERCENT: u8 = 50;
+
+/// Records the cost of an admitted search when it ends, also if it is cancelled.
+struct CostRecorder<'a> {
+    search: &'a RootSearch<'a>,
+    fan_out: &'a FanOut,
+    class: CostClass,
+    is_recent: bool,
+    is_answered: bool,
+}
+
+impl Drop for CostRecorder<'_> {
+    fn drop(&mut self) {
+        let (ticket, now) = (self.search.ticket, self.search.node.environment.get_monotonic_time());
+        let mut cost = ticket.get_total_cpu_time();
+        if self.is_recent {
+            let loaded_bytes = ticket.limits.read_counts.lock().loaded_bytes;
+            cost += Duration::from_secs_f64(loaded_bytes as f64 / TRANSFERRED_BYTES_PER_CPU_SECOND);
+        }
+        self.fan_out.record_cost(self.class, cost, self.is_answered);
+        if self.is_answered {
+            self.fan_out.record_answer(now);
+        }
+    }
+}
+
+impl RootSearch<'_> {
+    /// Returns `None` unless one index with several shards is searched.
+    fn find_fan_out(&self) -> Option<Arc<FanOut>> {
+        let [index] = self.indexes else { return None };
+        if index.shards.len() < 2 || self.request.kind != RequestKind::Search {
+            return None;
+        }
+        let create_fan_out = || Result::<_>::Ok(Arc::new(FanOut::new(&self.node.environment)));
+        self.node.fan_outs.get_or_insert_with(&(index.uuid, self.ticket.get_tenant()), create_fan_out).ok()
+    }
+
+    /// The share of the searchers that serve the root's unit.
+    fn compute_root_share(&self) -> f64 {
+        let topology = self.node.peers.topology.get_topology();
+        let root_count = self.unit.map_or(1, |unit| topology.list_serving_replicas(unit).len());
+        root_count as f64 / topology.searchers.len().max(root_count).max(1) as f64
+    }
+
+    /// Returns the response and the number of its leaf requests.
+    pub(super) async fn search_current_views(&self) -> Result<Resolved<(SearchResponse, u32)>> {
+        let RootSearch { node, ticket, indexes, request, options, time_range, .. } = *self;
+        let (environment, start_time) = (&node.environment, node.environment.get_monotonic_time());
+        let is_recent = time_range.start >= environment.get_wall_time().saturating_sub(RECENT_SPAN);
+        let is_by_shard = can_search_by_shard(indexes, request, options, is_recent);
+        // An async search may run for minutes.
+        let fan_out = self.find_fan_out().filter(|_| is_by_shard || options.progress_receiver.is_none());
+        let Some(fan_out) = fan_out.as_deref() else { return self.search_own_views(None, start_time).await };
+        let class = CostClass::new(request, ticket.priority, time_range);
+        let is_congested = node.scheduler.is_congested() || node.peers.has_delayed_peer();
+        let is_saturated = is_congested && {
+            let state = node.peers.membership.get_state();
+            state.list_members(Role::Searcher).any(|member| member.load_percent >= MIN_SATURATED_LOAD_PERCENT)
+        };
+        let fan_out_request = FanOutRequest {
+            class,
+            priority: ticket.priority,
+            shard_count: indexes[0].shards.len(),
+            root_share: (!is_by_shard).then(|| self.compute_root_share()),
+            is_congested,
+            is_saturated,
+        };
+        let admission = fan_out.admit_search(environment, fan_out_request, (self.deadline - start_time) / 2);
+        // The permit also covers the fallback below, so that failures let no more searches in.
+        let permit = ticket.measure_phase(Phase::Leaves, admission).await?;
+        ticket.set_bounded(permit.is_some());
+        let mut recorder = CostRecorder { search: self, fan_out, class, is_recent, is_answered: false };
+        let searched = match is_by_shard && permit.is_some() {
+            true => Box::pin(self.search_by_shard(fan_out)).await?,
+            false => None,
+        };
+        let resolved = match searched {
+            Some(searched) => Resolved::Current(searched),
+            None => {
+                Box::pin(self.search_own_views(Some(fan_out).filter(|_| is_by_shard), start_time)).await?
+            }
+        };
+        recorder.is_answered = matches!(resolved, Resolved::Current(_));
+        Ok(resolved)
+    }
+}
