@@ -103,3 +103,8 @@ A takeover takes 2.1 to 2.4 s from the assignment, of which 2 s is the ownership
 ## A relay that rejoins
 
 One seed of `standby-zone-loses-packets` removed a healthy searcher. Its relay was removed and rejoined 0.45 s later with a healthy row, which ended the searcher's doubled timeout. A member that is no longer a relay now counts as a failed one.
+
+## Stalled reads and readiness
+
+A partitioned node fails `/_ready` after its reads of the leader record have shown a running leader for 6 s. A stall of the first and of the last read passed the target of 10 s. Those reads are now sent twice
+while the leader does not answer, until the node is unready. Over 100 seeds of `zone-partitioned`, the p99 fell from 9.50 to 8.85 s and the maximum from 10.80 to 9.25 s. Without any coordinator, nodes read the record twice as often.

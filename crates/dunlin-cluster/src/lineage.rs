@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use dunlin_core::{Error, Result, format_error};
 use dunlin_store::layout::COORDINATOR_KEY;
-use dunlin_store::{ETag, Store, StoredObject};
+use dunlin_store::{ETag, ReadOptions, Store, StoredObject};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -59,8 +59,16 @@ impl Lineage {
     }
 
     pub(crate) async fn read_record(&self, store: &Store) -> Result<Option<(LeaderRecord, ETag)>> {
+        self.read_record_with_options(store, ReadOptions::default()).await
+    }
+
+    pub(crate) async fn read_record_with_options(
+        &self,
+        store: &Store,
+        options: ReadOptions,
+    ) -> Result<Option<(LeaderRecord, ETag)>> {
         let known_version = self.get_known_version();
-        self.check_object(known_version, store.get_object(COORDINATOR_KEY).await?)
+        self.check_object(known_version, store.get_object_with_options(COORDINATOR_KEY, options).await?)
     }
 
     /// `known_version` is from before the read of `object` started, since the read may not reflect a later write.

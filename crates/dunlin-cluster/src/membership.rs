@@ -17,7 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use dunlin_core::codec::decode_message;
 use dunlin_core::{Environment, MonotonicTime, NodeId, Result, ShardId, TaskGuard, format_error};
-use dunlin_store::Store;
+use dunlin_store::{ReadOptions, Store};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
@@ -550,7 +550,10 @@ impl Link {
             let state_term = self.local.lock().log.get_stamp().term;
             if !self.has_leader_contact() || self.get_leader().is_some_and(|leader| leader.term < state_term)
             {
-                let result = self.find_leader(&store).await;
+                // These reads decide when a partitioned node fails `/_ready`, so a stalled one would delay that.
+                let is_duplicated = last_error.is_none() && self.may_become_partitioned();
+                let result =
+                    self.find_leader(&store, ReadOptions { is_duplicated, ..ReadOptions::default() }).await;
                 if result.as_ref().is_err_and(|error| error.kind == dunlin_core::ErrorKind::Unsupported) {
                     self.local.lock().record_observation.has_newer_format = true;
                 }
@@ -576,8 +579,14 @@ impl Link {
         }
     }
 
-    async fn find_leader(&self, store: &Store) -> Result<Option<LeaderRecord>> {
-        match self.lineage.read_record(store).await? {
+    fn may_become_partitioned(&self) -> bool {
+        let (local, now) = (self.local.lock(), self.environment.get_monotonic_time());
+        local.response_time.is_some_and(|time| now - time > self.role.get_overdue_gap())
+            && !local.is_partitioned()
+    }
+
+    async fn find_leader(&self, store: &Store, options: ReadOptions) -> Result<Option<LeaderRecord>> {
+        match self.lineage.read_record_with_options(store, options).await? {
             Some((record, _)) if self.get_leader().is_some() => Ok(Some(record)),
             Some((record, _)) if !record.is_resigned => {
                 Box::pin(self.prove_shared_bucket(store, &record)).await
