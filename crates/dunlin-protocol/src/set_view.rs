@@ -45,9 +45,10 @@ impl KeyCondition {
         self.0.iter().any(Vec::is_empty)
     }
 
-    /// The key that [`Self::is_satisfied`] tests first.
-    pub fn get_first_key(&self) -> Option<u64> {
-        if let KeyTest::Key(key) = self.0.first()?.first()? { Some(*key) } else { None }
+    /// The first test of each of the first few alternatives. [`Self::is_satisfied`] runs those on rows that fail.
+    #[inline]
+    pub fn list_first_tests(&self) -> impl Iterator<Item = KeyTest> {
+        self.0.iter().take(4).filter_map(|tests| tests.first().copied())
     }
 
     #[inline]

@@ -40,7 +40,7 @@ fn prefetch_address(_address: *const u8) {
 
 /// Prefetches up to the first 2 KiB of `elements`.
 #[inline]
-pub(crate) fn prefetch_elements<T>(elements: &[T]) {
+pub fn prefetch_elements<T>(elements: &[T]) {
     let start = elements.as_ptr().cast::<u8>();
     let misalignment = if elements.is_empty() { 0 } else { start.addr() % 64 };
     let offsets = (0..size_of_val(elements).min(2_048) + misalignment).step_by(64);

@@ -203,6 +203,11 @@ impl KeyFilter {
     }
 
     #[inline]
+    pub fn prefetch_bounds(&self) {
+        prefetch_elements(&self.bounds);
+    }
+
+    #[inline]
     pub fn may_have_key(&self, key: u64) -> bool {
         self.blocks.get(self.select_block(key)).is_none_or(|block| may_contain(block, key))
     }

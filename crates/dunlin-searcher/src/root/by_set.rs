@@ -23,7 +23,11 @@ struct SetBinding {
     stored_kinds: Vec<Arc<FieldKinds>>,
     /// An error counts only if the kinds turn out to be current.
     bound: Result<BoundRequest>,
+    /// The union of `plan_conditions`.
     condition: KeyCondition,
+    plan_conditions: Vec<KeyCondition>,
+    /// For each index, a position in `plan_conditions`.
+    plan_numbers: Vec<u32>,
     /// Whether id directories can rule out segments of some index.
     has_directory_condition: bool,
 }
@@ -31,27 +35,39 @@ struct SetBinding {
 impl RootSearch<'_> {
     fn bind_set(&self, stored_kinds: Vec<Arc<FieldKinds>>) -> Result<SetBinding> {
         let bound = self.bind_request(&stored_kinds);
-        let mut has_directory_condition = false;
-        let derive_condition = |BoundRequest { request, kinds }: &BoundRequest| {
+        let (mut has_directory_condition, mut plan_numbers) = (false, vec![0; self.indexes.len()]);
+        let derive_conditions = |BoundRequest { request, kinds }: &BoundRequest| {
             if request.needs_statistics() || request.reads_all_times() {
-                return Ok(KeyCondition::accept_all());
+                return Ok(vec![KeyCondition::accept_all()]);
             }
-            let limits = &self.ticket.limits;
-            let conditions = request.group_indexes(self.indexes, kinds).map(|(request, schema, _)| {
+            let (limits, groups) =
+                (&self.ticket.limits, (0..).zip(request.group_indexes(self.indexes, kinds)));
+            let conditions = groups.map(|(number, (request, schema, positions))| {
                 let plan = SearchPlan::compile_within(&request, schema, Some(limits))?;
                 has_directory_condition |= plan.derive_directory_condition().is_some();
+                positions.into_iter().for_each(|position| plan_numbers[position] = number);
                 Ok(plan.derive_key_condition())
             });
-            let conditions = limits
-                .run_step(create_step_options(self.ticket, false), || conditions.collect::<Result<Vec<_>>>());
-            conditions.map(KeyCondition::create_union)
+            limits.run_step(create_step_options(self.ticket, false), || conditions.collect())
         };
-        let condition = match bound.as_ref().map_err(Clone::clone).and_then(derive_condition) {
+        let plan_conditions = match bound.as_ref().map_err(Clone::clone).and_then(derive_conditions) {
+            Ok(conditions) => conditions,
             Err(error) if error.kind == ErrorKind::Preempted => return Err(error),
             // The search reports the error if it recurs.
-            condition => condition.unwrap_or_else(|_| KeyCondition::accept_all()),
+            Err(_) => {
+                plan_numbers.fill(0);
+                vec![KeyCondition::accept_all()]
+            }
         };
-        Ok(SetBinding { stored_kinds, bound, condition, has_directory_condition })
+        let condition = KeyCondition::create_union(plan_conditions.iter().cloned());
+        Ok(SetBinding {
+            stored_kinds,
+            bound,
+            condition,
+            plan_conditions,
+            plan_numbers,
+            has_directory_condition,
+        })
     }
 
     /// Fails with `SegmentUnavailable` rather than leave out a segment that a new view would replace.
@@ -84,8 +100,10 @@ impl RootSearch<'_> {
             } else if condition.covers_condition(&binding.condition) {
                 let time_range =
                     if search.request.reads_all_times() { TimeRange::ALL } else { search.time_range };
+                let get_condition =
+                    |index: u32| &binding.plan_conditions[binding.plan_numbers[index as usize] as usize];
                 let SetSelection { snapshot, unfiltered, pair_count } =
-                    set.select_segments(&binding.condition, time_range);
+                    set.select_segments(get_condition, time_range);
                 let may_restart = restart_count < MAX_STALE_RESTART_COUNT
                     || snapshot.parts.iter().all(|part| part.stale_age.is_none());
                 // Filters of older segments would load all that the id directories spare a look-up of old lines.

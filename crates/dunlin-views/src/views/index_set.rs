@@ -13,11 +13,11 @@ use dunlin_core::{
     SessionToken, ShardId, TimeRange, Timestamp, format_error,
 };
 use dunlin_protocol::{
-    IndexMetadata, IndexView, KeyCondition, SegmentListUpdate, SetViewRequest, ShardSetRequest, ShardSetView,
-    ShardViewRequest, ViewRequirement,
+    IndexMetadata, IndexView, KeyCondition, KeyTest, SegmentListUpdate, SetViewRequest, ShardSetRequest,
+    ShardSetView, ShardViewRequest, ViewRequirement,
 };
 use dunlin_schema::{FieldKinds, FirstValues};
-use dunlin_segment::KeyFilter;
+use dunlin_segment::{KeyFilter, prefetch_elements};
 use futures::future::{join_all, select_all};
 use parking_lot::Mutex;
 
@@ -45,8 +45,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 struct SetPart {
     metadata_version: u64,
     segments: SegmentList,
-    /// Parallel to `segments`. `None` for one that gets no key filter.
-    slots: Box<[Option<Arc<FilterSlot>>]>,
+    /// For each of `segments` its time range, and `None` if it gets no key filter.
+    slots: Box<[(TimeRange, Option<Arc<FilterSlot>>)]>,
     first_values: FirstValues,
     memory_size: u64,
 }
@@ -240,10 +240,12 @@ impl ViewCache {
             while known.next_if(|(other, _)| (other.summary.time_range.end, other.summary.id) > key).is_some()
             {
             }
-            let known_slot =
-                known.next_if(|(other, _)| other.summary.id == summary.id).and_then(|(_, slot)| slot.clone());
-            (summary.filter_chunk_count == 0 && summary.time_range.end >= filtered_start)
-                .then(|| known_slot.unwrap_or_else(|| self.sets.filters.open_slot(summary.id)))
+            let known_slot = known
+                .next_if(|(other, _)| other.summary.id == summary.id)
+                .and_then(|(_, slot)| slot.1.clone());
+            let slot = (summary.filter_chunk_count == 0 && summary.time_range.end >= filtered_start)
+                .then(|| known_slot.unwrap_or_else(|| self.sets.filters.open_slot(summary.id)));
+            (summary.time_range, slot)
         };
         let first_values = update.first_values.unwrap_or_else(|| base.first_values.clone());
         let entry_bytes: usize =
@@ -475,11 +477,14 @@ impl IndexSet<'_> {
         }
     }
 
-    /// The condition of the last check must cover `condition`.
-    pub fn select_segments(&self, condition: &KeyCondition, time_range: TimeRange) -> SetSelection {
+    /// `get_condition` gives that of the index at a position. The condition of the last check must cover each.
+    pub fn select_segments<'c>(
+        &self,
+        get_condition: impl Fn(u32) -> &'c KeyCondition,
+        time_range: TimeRange,
+    ) -> SetSelection {
         let (mut snapshot, mut unfiltered, mut pair_count) = (Snapshot::default(), Snapshot::default(), 0);
-        let uses_filters = !condition.accepts_all();
-        let (mut selected, mut missing, mut filters) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut selected, mut missing, mut candidates) = (Vec::new(), Vec::new(), Vec::new());
         for shard in &self.shards {
             pair_count += shard.positions.len() as u32;
             snapshot.sequences.advance_shard(shard.key.0, shard.sequence);
@@ -492,26 +497,39 @@ impl IndexSet<'_> {
                 );
             }
             // Each pass is a short loop, in which the cache misses overlap.
-            filters.clear();
-            if uses_filters {
-                let slots: Vec<_> =
-                    shard.list_parts().flat_map(|(_, part)| &part.slots).map(Option::as_deref).collect();
-                filters.extend(slots.into_iter().map(|slot| slot.map(FilterSlot::get_filter)));
-            }
-            if let Some(key) = condition.get_first_key() {
-                filters.iter().flatten().flatten().for_each(|filter| filter.prefetch_key(key));
-            }
-            let mut filters = filters.iter().copied();
+            shard.list_parts().for_each(|(_, part)| prefetch_elements(std::slice::from_ref(&**part)));
+            shard.list_parts().for_each(|(_, part)| prefetch_elements(&part.slots));
+            candidates.clear();
             for (index, part) in shard.list_parts() {
-                for position in 0..part.slots.len() {
-                    let filter = filters.next().flatten();
-                    let may_match = filter.flatten().is_none_or(|filter| {
-                        condition.is_satisfied(|key| filter.may_have_key(key), |id| filter.find_bounds(id))
-                    });
-                    if may_match && part.segments[position].summary.time_range.overlaps(time_range) {
-                        selected.push(part.segments[position].clone());
-                        missing.extend(matches!(filter, Some(None)).then(|| part.segments[position].clone()));
-                    }
+                let condition = get_condition(index);
+                let uses_filters = !condition.accepts_all();
+                for (position, (_, slot)) in
+                    part.slots.iter().enumerate().filter(|slot| slot.1.0.overlaps(time_range))
+                {
+                    let slot = slot.as_deref().filter(|_| uses_filters);
+                    slot.into_iter().for_each(|slot| prefetch_elements(std::slice::from_ref(slot)));
+                    candidates.push((index, position, condition, slot));
+                }
+            }
+            for (.., condition, slot) in &candidates {
+                let Some(filter) = slot.and_then(FilterSlot::get_filter) else { continue };
+                condition.list_first_tests().for_each(|test| match test {
+                    KeyTest::Key(key) => filter.prefetch_key(key),
+                    KeyTest::Bounds(..) => filter.prefetch_bounds(),
+                });
+            }
+            candidates.retain(|(.., condition, slot)| {
+                slot.and_then(FilterSlot::get_filter).is_none_or(|filter| {
+                    condition.is_satisfied(|key| filter.may_have_key(key), |id| filter.find_bounds(id))
+                })
+            });
+            let mut candidates = candidates.iter().peekable();
+            for (index, part) in shard.list_parts() {
+                while let Some(&(_, position, _, slot)) = candidates.next_if(|candidate| candidate.0 == index)
+                {
+                    selected.push(part.segments[position].clone());
+                    let lacks_filter = slot.is_some_and(|slot| slot.get_filter().is_none());
+                    missing.extend(lacks_filter.then(|| part.segments[position].clone()));
                 }
                 let create_part = |entries: &mut Vec<_>| SnapshotPart {
                     selected: Some(entries.drain(..).collect()),
