@@ -43,7 +43,7 @@ pub(crate) struct Combination {
     pub combined: CombinedSegment,
     /// Parallel to the inputs of `combined`.
     pub members: Vec<(SegmentId, TimeRange)>,
-    paths: Arc<ColumnPaths>,
+    paths: ColumnPaths,
 }
 
 struct Entry {
@@ -230,6 +230,13 @@ impl CombinedCache {
         self.builds.clone().try_acquire_owned().ok()
     }
 
+    fn list_recent_paths(&self, tenant: u64) -> ColumnPaths {
+        let state = self.state.lock();
+        ColumnPaths::Listed(
+            state.path_times.get(&tenant).into_iter().flat_map(BTreeMap::keys).cloned().collect(),
+        )
+    }
+
     /// Whether a build would fit, or would take its memory from a much larger tenant.
     fn has_room(&self, tenant: u64) -> bool {
         let (state, margin) = (self.state.lock(), self.capacity_bytes / 8);
@@ -276,7 +283,7 @@ impl CombinedCache {
     /// their reads are appended to `missing`.
     fn combine_first_tasks(
         reads: &SegmentReads,
-        paths: Arc<ColumnPaths>,
+        paths: ColumnPaths,
         tasks: &mut std::collections::VecDeque<(SegmentJob, Arc<IndexMetadata>)>,
         missing: &mut Vec<ChunkRead>,
     ) -> Option<Combination> {
@@ -333,17 +340,14 @@ impl CombinedCache {
         (tenant, _permit): (u64, OwnedSemaphorePermit),
         requests: Vec<BuildRequest>,
     ) {
-        let recent_paths =
-            self.state.lock().path_times.get(&tenant).map(|times| times.keys().cloned().collect());
-        let recent_paths = Arc::new(ColumnPaths::Listed(recent_paths.unwrap_or_default()));
         let (mut missing, mut build_duration) = (Vec::new(), Duration::ZERO);
         for BuildRequest { reads_all_paths, tasks } in requests {
-            let paths = if reads_all_paths { Arc::new(ColumnPaths::All) } else { recent_paths.clone() };
             let wall_time = environment.get_wall_time();
             let jobs = tasks.into_iter().map(|(task, index)| (SegmentJob::new(0, &task, wall_time), index));
             let mut tasks = std::collections::VecDeque::from_iter(jobs);
             while !tasks.is_empty() && self.has_room(tenant) {
-                let (reads, paths, clock) = (reads.clone(), paths.clone(), environment.clone());
+                let paths = if reads_all_paths { ColumnPaths::All } else { self.list_recent_paths(tenant) };
+                let (reads, clock) = (reads.clone(), environment.clone());
                 let build = move || {
                     let (start_time, mut missing) = (clock.get_monotonic_time(), Vec::new());
                     let combination = Self::combine_first_tasks(&reads, paths, &mut tasks, &mut missing);
@@ -360,6 +364,12 @@ impl CombinedCache {
                 missing.extend(built.2);
             }
         }
+        tracing::debug!(
+            ?build_duration,
+            missing_chunk_count = missing.len(),
+            byte_count = self.count_bytes(),
+            "combined small segments"
+        );
         if let Ok(permit) = self.loads.clone().try_acquire_owned() {
             environment.spawn_task(async move {
                 reads.loader.load_paced(&missing, FillCause::Prefetch).await;

@@ -151,6 +151,15 @@ impl Execution<'_> {
                 .extend((uncombined.len() >= MIN_MEMBER_COUNT).then_some((reads_all_paths, uncombined)));
         }
         let due_count: usize = due_groups.iter().map(|group| group.1.len()).sum();
+        let member_count =
+            || searches.iter().map(|search: &(_, CombinedTasks)| search.1.members.len()).sum::<usize>();
+        tracing::debug!(
+            task_count = tasks.len(),
+            combined_count = searches.len(),
+            member_count = member_count(),
+            due_count,
+            "found combined segments"
+        );
         if due_count >= node.config.min_combined_segment_count
             && let Some(permit) = node.combined.try_start_round()
         {
