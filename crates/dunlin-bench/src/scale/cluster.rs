@@ -1,17 +1,26 @@
 //! The local cluster of a `scale` benchmark, and its counters.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
-use crate::clock::sleep_ms;
+use crate::clock::{get_time_ms, sleep_ms};
 use crate::cores::CoreList;
 use crate::http::{HttpClient, Method, Request, check_bulk_response};
 use crate::local_cluster::{LocalCluster, LocalOptions, NodeSpec, allocate_addresses};
 use crate::metrics::{StoreSample, parse_metric, sample_store};
 
 const MAX_ATTEMPT_COUNT: usize = 100;
+const MERGE_TIMEOUT_MS: f64 = 600_000.0;
+/// Merges have ended when the number of segments has fallen by under `MIN_MERGED_SHARE` for longer than a commit takes.
+const MERGE_QUIET_MS: f64 = 12_000.0;
+/// An index that has been quiet for a minute merges further, as old data would have long ago.
+const IDLE_MERGE_DELAY_MS: u64 = 65_000;
+/// Longer than the interval at which a shard plans its id directories.
+const DIRECTORY_QUIET_MS: f64 = 25_000.0;
+const MIN_MERGED_SHARE: f64 = 0.05;
 
 #[derive(clap::Args, Clone)]
 pub struct ClusterOptions {
@@ -120,6 +129,72 @@ impl ScaleCluster {
     pub async fn read_store_statistics(&self) -> Result<StoreSample> {
         let addresses = std::slice::from_ref(&self.cluster.blob_address);
         sample_store(&self.client, addresses).await.context("the blob service sent no statistics")
+    }
+
+    /// Of each shard that has a segment.
+    pub async fn list_segment_counts(&self) -> Result<Vec<u64>> {
+        let request = Request::new_get("/_cat/owners?format=json");
+        let shards = self.client.fetch_json(&self.indexers[0].address, &request).await?;
+        let shards = shards.as_array().context("_cat/owners returned no array")?;
+        let counts = shards.iter().filter_map(|shard| shard["segments"].as_str()?.parse().ok());
+        Ok(counts.filter(|&count| count > 0).collect())
+    }
+
+    pub async fn wait_for_merges(&self) -> Result<()> {
+        let start_ms = get_time_ms();
+        let (mut reference_count, mut reference_ms) = (f64::INFINITY, start_ms);
+        while get_time_ms() < reference_ms + MERGE_QUIET_MS {
+            ensure!(
+                get_time_ms() < start_ms + MERGE_TIMEOUT_MS,
+                "merges continue after {MERGE_TIMEOUT_MS} ms"
+            );
+            let segment_count = self.list_segment_counts().await?.iter().sum::<u64>() as f64;
+            if segment_count < reference_count * (1.0 - MIN_MERGED_SHARE) {
+                (reference_count, reference_ms) = (segment_count, get_time_ms());
+            }
+            sleep_ms(1_000).await;
+        }
+        Ok(())
+    }
+
+    /// Old data would have had its id directories long ago. Releases without them have no such metric.
+    async fn wait_for_directories(&self) -> Result<()> {
+        let start_ms = get_time_ms();
+        let mut busy_ms = start_ms;
+        while get_time_ms() < busy_ms + DIRECTORY_QUIET_MS {
+            let job_count = self.sum_metric(&self.indexers, "indexer_pending_directory_jobs").await;
+            if job_count.is_ok_and(|count| count > 0.0) {
+                busy_ms = get_time_ms();
+            }
+            sleep_ms(500).await;
+        }
+        eprintln!("Id directories took a further {:.0} s.", (busy_ms - start_ms) / 1e3);
+        Ok(())
+    }
+
+    /// Waits for the merges and id directories that old data would have had long ago.
+    pub async fn wait_until_settled(&self) -> Result<()> {
+        // A searched index merges further too. Otherwise those merges' reads would count as the searches'.
+        let count = Request::new_get("/_count");
+        for _ in 0..IDLE_MERGE_DELAY_MS / 5_000 {
+            self.client.send_request(&self.searchers[0].address, &count).await?;
+            sleep_ms(5_000).await;
+        }
+        self.wait_for_merges().await?;
+        self.wait_for_directories().await
+    }
+
+    /// The GETs of data objects, and the bytes read of all objects.
+    pub async fn read_store_counters(&self) -> Result<[f64; 2]> {
+        let statistics =
+            self.client.fetch_json(&self.cluster.blob_address, &Request::new_get("/_admin/stats")).await?;
+        let prefixes: BTreeMap<String, BTreeMap<String, f64>> =
+            serde_json::from_value(statistics["prefixes"].clone())?;
+        let data_prefixes = prefixes.iter().filter(|(name, _)| name.starts_with("data-"));
+        Ok([
+            data_prefixes.map(|(_, counts)| counts["reads"]).sum(),
+            serde_json::from_value(statistics["bytes_read"].clone())?,
+        ])
     }
 
     pub async fn send_search(&self, expression: &str, body: &Value) -> Result<Value> {

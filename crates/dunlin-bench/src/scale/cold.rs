@@ -3,15 +3,12 @@
 //! Each search has a new searcher, and the indexers have restarted without caches. Reads count from before the searcher starts, so
 //! prefetching hides none. The last hour has few lines, so that its prefetch and its merges add little.
 
-use std::collections::BTreeMap;
-
 use anyhow::Result;
 use fastrand::Rng;
 
 use super::figures::{FigureList, Series, extrapolate_series, format_row_count};
 use super::workload::{LoadedCluster, Sample, Topology, WorkloadOptions, build_steady_settings};
 use crate::clock::{get_time_ms, sleep_ms};
-use crate::http::Request;
 use crate::surge::conditions::{Condition, Identifier};
 use crate::surge::dataset::{DAY_MS, Dataset, HOUR_MS, MINUTE_MS, Service};
 use crate::surge::filters::draw_error_condition;
@@ -25,18 +22,18 @@ const TARGET_ROW_COUNT: u64 = 100_000_000;
 const LAST_HOUR_LINE_COUNT: u64 = 3_600;
 const LIVE_LINES_PER_SECOND: f64 = 10.0;
 /// One of them holds the catalog.
-const SHARD_COUNT: usize = 8;
+pub(super) const SHARD_COUNT: usize = 8;
 /// Each has at least one segment, so every shard has over `TARGET_SEGMENTS_PER_SHARD` on average.
-const SERVICE_COUNT: usize = 1_400;
-const TARGET_SEGMENTS_PER_SHARD: f64 = 200.0;
-const MAX_GETS_PER_SHARD: f64 = 110.0;
-const MAX_GET_BYTES: f64 = 65_536.0;
+pub(super) const SERVICE_COUNT: usize = 1_400;
+pub(super) const TARGET_SEGMENTS_PER_SHARD: f64 = 200.0;
+pub(super) const MAX_GETS_PER_SHARD: f64 = 110.0;
+pub(super) const MAX_GET_BYTES: f64 = 65_536.0;
 /// Of 30 days: 1.8 trillion lines in 2.64 million segments on 479 shards, of which the largest index has 165 billion.
 const CURLEW_SEGMENTS_PER_SHARD: f64 = 2.64e6 / 479.0;
 const CURLEW_LINES_PER_SHARD: f64 = 1.8e12 / 479.0;
 const CURLEW_LARGEST_DAY_ROW_COUNT: f64 = 165e9 / 30.0;
 /// Reads that were sent twice end within this time of the answer, unless they stall.
-const TRAILING_READ_MS: u64 = 400;
+pub(super) const TRAILING_READ_MS: u64 = 400;
 
 #[derive(clap::Args)]
 pub struct ColdOptions {
@@ -89,20 +86,6 @@ impl ColdCluster {
         })
     }
 
-    /// The GETs of data objects, and the bytes read of all objects.
-    async fn read_store_counters(&self) -> Result<[f64; 2]> {
-        let nodes = &self.cluster.nodes;
-        let statistics =
-            nodes.client.fetch_json(&nodes.cluster.blob_address, &Request::new_get("/_admin/stats")).await?;
-        let prefixes: BTreeMap<String, BTreeMap<String, f64>> =
-            serde_json::from_value(statistics["prefixes"].clone())?;
-        let data_prefixes = prefixes.iter().filter(|(name, _)| name.starts_with("data-"));
-        Ok([
-            data_prefixes.map(|(_, counts)| counts["reads"]).sum(),
-            serde_json::from_value(statistics["bytes_read"].clone())?,
-        ])
-    }
-
     /// With `covers_all_indexes`, a search of one index is sent to all, and must have no match in the others.
     async fn measure_searches(
         &mut self,
@@ -115,11 +98,11 @@ impl ColdCluster {
             let search = Search { spans_services: true, ..draw_search(&mut self.rng, &dataset) };
             let index_prefixes = if covers_all_indexes { list_all_prefixes(&dataset) } else { Vec::new() };
             let request = Search { index_prefixes, ..search.clone() }.build_request(&dataset);
-            let before = self.read_store_counters().await?;
+            let before = self.cluster.nodes.read_store_counters().await?;
             self.cluster.restart_searcher(usize::MAX).await?;
             let sample = self.cluster.send_request(kind, request, search).await;
             sleep_ms(TRAILING_READ_MS).await;
-            let after = self.read_store_counters().await?;
+            let after = self.cluster.nodes.read_store_counters().await?;
             let (get_count, read_bytes) = (after[0] - before[0], after[1] - before[1]);
             eprintln!("{kind}: {:.0} ms, {get_count} GETs, {read_bytes} bytes", sample.get_latency_ms());
             cost.get_count += get_count / f64::from(self.sample_count);
@@ -132,10 +115,10 @@ impl ColdCluster {
 
     /// Reports what a sample reads apart from its search.
     async fn measure_background(&mut self, list: &mut FigureList) -> Result<()> {
-        let before = self.read_store_counters().await?;
+        let before = self.cluster.nodes.read_store_counters().await?;
         self.cluster.restart_searcher(usize::MAX).await?;
         sleep_ms(1_000 + TRAILING_READ_MS).await;
-        let after = self.read_store_counters().await?;
+        let after = self.cluster.nodes.read_store_counters().await?;
         list.add_figure("a sample without its search, GETs", after[0] - before[0], "");
         list.add_figure("a sample without its search, read", (after[1] - before[1]) / 1e6, "MB");
         Ok(())
@@ -194,7 +177,7 @@ pub async fn measure_id_lookups(options: &ColdOptions) -> Result<FigureList> {
             ..build_steady_settings(Profile::Local, options.workload.seed)
         };
         let mut cold = ColdCluster::load_lines(options, settings).await?;
-        let segment_counts = cold.cluster.list_segment_counts().await?;
+        let segment_counts = cold.cluster.nodes.list_segment_counts().await?;
         let shard_count = segment_counts.len() as f64;
         let segments_per_shard = segment_counts.iter().sum::<u64>() as f64 / shard_count;
         list.start_size(row_count, format_row_count(row_count));

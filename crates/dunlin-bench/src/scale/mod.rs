@@ -11,6 +11,7 @@ mod ingest;
 mod last_hour;
 mod patterns;
 mod search_growth;
+mod short_lines;
 mod wide;
 mod workload;
 mod zipf_load;
@@ -29,6 +30,8 @@ pub enum ScaleCommand {
     Wide(wide::WideOptions),
     /// Store reads of an id look-up with every cache empty. A size is the rows in 30 days of 1,400 indexes.
     ColdIds(cold::ColdOptions),
+    /// As `cold-ids`, with lines of only a timestamp and a unique id, so that a billion fit in 20 GB.
+    ShortLines(short_lines::ShortLinesOptions),
     /// Store reads of a rare word and of errors per minute, likewise. A size is the rows in a day of one index.
     ColdDay(cold::ColdOptions),
     /// The most lines per second that one indexer takes, by its number of cores.
@@ -64,6 +67,9 @@ pub async fn run_scale(command: ScaleCommand) -> Result<bool> {
         }
         ScaleCommand::ColdIds(options) => {
             save_figures(cold::measure_id_lookups(&options).await?, &options.workload.cluster)?
+        }
+        ScaleCommand::ShortLines(options) => {
+            save_figures(short_lines::measure_short_lines(&options).await?, &options.cluster)?
         }
         ScaleCommand::ColdDay(options) => {
             save_figures(cold::measure_day_searches(&options).await?, &options.workload.cluster)?

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, Runtime};
 
 use super::cluster::{ClusterOptions, ScaleCluster, Tier};
-use crate::clock::{get_time_ms, sleep_ms, sleep_until};
+use crate::clock::{get_time_ms, sleep_until};
 use crate::cores::CoreList;
 use crate::http::Request;
 use crate::local_cluster::NodeSpec;
@@ -32,14 +32,6 @@ const PERCENTILE_TOLERANCE: f64 = 0.02;
 /// The oracle checks at least `MIN_CHECKED_COUNT` answers of each kind, and more until it has scanned this many lines.
 const CHECKED_LINES_PER_KIND: u64 = 500_000_000;
 const MIN_CHECKED_COUNT: u64 = 3;
-const MERGE_TIMEOUT_MS: f64 = 600_000.0;
-/// Merges have ended when the number of segments has fallen by under `MIN_MERGED_SHARE` for longer than a commit takes.
-const MERGE_QUIET_MS: f64 = 12_000.0;
-/// An index that has been quiet for a minute merges further, as old data would have long ago.
-const IDLE_MERGE_DELAY_MS: u64 = 65_000;
-/// Longer than the interval at which a shard plans its id directories.
-const DIRECTORY_QUIET_MS: f64 = 25_000.0;
-const MIN_MERGED_SHARE: f64 = 0.05;
 
 #[derive(clap::Args)]
 pub struct WorkloadOptions {
@@ -195,14 +187,7 @@ impl LoadedCluster {
         let sent_until_ms = cluster.get_runtime().spawn(cluster.create_preload().send_lines()).await??;
         let preload_seconds = (get_time_ms() - preload_end_ms as f64) / 1e3;
         if has_cold_indexers {
-            // A searched index merges further too. Otherwise those merges' reads would count as the searches'.
-            let count = Request::new_get("/_count");
-            for _ in 0..IDLE_MERGE_DELAY_MS / 5_000 {
-                cluster.nodes.client.send_request(&cluster.nodes.searchers[0].address, &count).await?;
-                sleep_ms(5_000).await;
-            }
-            cluster.wait_for_merges().await?;
-            cluster.wait_for_directories().await?;
+            cluster.nodes.wait_until_settled().await?;
             cluster.nodes.restart_indexers_without_caches().await?;
         }
         cluster.nodes.restart_blob_service(&options.store_profile).await?;
@@ -211,12 +196,12 @@ impl LoadedCluster {
         cluster.generator.dataset = Arc::new(build_dataset(preload_end_ms, start_ms));
         cluster.get_runtime().spawn(send_live_bulks(cluster.generator.clone(), sent_until_ms));
         sleep_until(start_ms as f64).await;
-        cluster.wait_for_merges().await?;
+        cluster.nodes.wait_for_merges().await?;
         let line_count = cluster.generator.results.lock().get_count(Counter::AcknowledgedLines);
         eprintln!(
             "Loaded {line_count} lines in {preload_seconds:.0} s. The bucket has {:.1} GB. Segments per shard: {:?}",
             cluster.nodes.read_store_statistics().await?.stored_bytes / 1e9,
-            cluster.list_segment_counts().await?,
+            cluster.nodes.list_segment_counts().await?,
         );
         Ok(cluster)
     }
@@ -242,47 +227,6 @@ impl LoadedCluster {
                 .pin_process(process.get_id())?;
         }
         cores.pin_current_process()
-    }
-
-    /// Of each shard that has a segment.
-    pub async fn list_segment_counts(&self) -> Result<Vec<u64>> {
-        let request = Request::new_get("/_cat/owners?format=json");
-        let shards = self.nodes.client.fetch_json(&self.nodes.indexers[0].address, &request).await?;
-        let shards = shards.as_array().context("_cat/owners returned no array")?;
-        let counts = shards.iter().filter_map(|shard| shard["segments"].as_str()?.parse().ok());
-        Ok(counts.filter(|&count| count > 0).collect())
-    }
-
-    async fn wait_for_merges(&self) -> Result<()> {
-        let start_ms = get_time_ms();
-        let (mut reference_count, mut reference_ms) = (f64::INFINITY, start_ms);
-        while get_time_ms() < reference_ms + MERGE_QUIET_MS {
-            ensure!(
-                get_time_ms() < start_ms + MERGE_TIMEOUT_MS,
-                "merges continue after {MERGE_TIMEOUT_MS} ms"
-            );
-            let segment_count = self.list_segment_counts().await?.iter().sum::<u64>() as f64;
-            if segment_count < reference_count * (1.0 - MIN_MERGED_SHARE) {
-                (reference_count, reference_ms) = (segment_count, get_time_ms());
-            }
-            sleep_ms(1_000).await;
-        }
-        Ok(())
-    }
-
-    /// Old data would have had its id directories long ago. Releases without them have no such metric.
-    async fn wait_for_directories(&self) -> Result<()> {
-        let (nodes, start_ms) = (&self.nodes, get_time_ms());
-        let mut busy_ms = start_ms;
-        while get_time_ms() < busy_ms + DIRECTORY_QUIET_MS {
-            let job_count = nodes.sum_metric(&nodes.indexers, "indexer_pending_directory_jobs").await;
-            if job_count.is_ok_and(|count| count > 0.0) {
-                busy_ms = get_time_ms();
-            }
-            sleep_ms(500).await;
-        }
-        eprintln!("Id directories took a further {:.0} s.", (busy_ms - start_ms) / 1e3);
-        Ok(())
     }
 
     pub fn read_cpu_ms(&self, nodes: &[NodeSpec]) -> Result<f64> {
