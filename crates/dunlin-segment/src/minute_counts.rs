@@ -17,7 +17,7 @@ pub(crate) const MAX_COUNTED_STRING_BYTES: usize = 64;
 /// Every search of a segment loads its footer, so a group's counts take at most a byte per this many rows.
 const ROWS_PER_BYTE: usize = 32;
 /// A group with few rows per minute may have this many bytes per minute instead, up to a byte per `MIN_ROWS_PER_BYTE`.
-const BYTES_PER_MINUTE: usize = 12;
+const BYTES_PER_MINUTE: usize = 96;
 const MIN_ROWS_PER_BYTE: usize = 8;
 /// A group of any size may have this many bytes of counts.
 const MIN_BUDGET_BYTES: usize = 48;

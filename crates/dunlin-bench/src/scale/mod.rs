@@ -30,7 +30,7 @@ pub enum ScaleCommand {
     Wide(wide::WideOptions),
     /// Store reads of an id look-up with every cache empty. A size is the rows in 30 days of 1,400 indexes.
     ColdIds(cold::ColdOptions),
-    /// As `cold-ids`, with lines of only a timestamp and a unique id, so that a billion fit in 20 GB.
+    /// As `cold-ids`, with lines of only a timestamp and an id, so that a billion fit in 20 GB.
     ShortLines(short_lines::ShortLinesOptions),
     /// Store reads of a rare word and of errors per minute, likewise. A size is the rows in a day of one index.
     ColdDay(cold::ColdOptions),

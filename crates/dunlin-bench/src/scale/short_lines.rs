@@ -1,6 +1,6 @@
 //! What an id look-up reads from the store with every cache empty, among more ids than full lines would fit on one machine.
 //!
-//! Each line has only a timestamp and an id that no other line has.
+//! Each line has only a timestamp and an id, which it shares with three neighbours.
 
 use std::ops::Range;
 
@@ -20,6 +20,7 @@ use crate::table::Target::{AtLeast, AtMost};
 
 const BULK_LINE_COUNT: u64 = 32_768;
 const BULKS_IN_FLIGHT: usize = 8;
+const LINES_PER_ID: u64 = 4;
 const ID_MASK: u64 = (1 << 40) - 1;
 
 #[derive(clap::Args)]
@@ -33,10 +34,10 @@ pub struct ShortLinesOptions {
     pub cluster: ClusterOptions,
 }
 
-/// A 7 and ten hexadecimal digits. Each step is a bijection, so every `line_number` has another id.
+/// A 7 and ten hexadecimal digits. Each step is a bijection, so only the lines of one id share it.
 fn format_id(line_number: u64) -> [u8; 11] {
     let mix_bits = |bits: u64| ((bits ^ bits >> 20).wrapping_mul(0x9e37_79b9_7f4a_7c15)) & ID_MASK;
-    let bits = 7 << 40 | mix_bits(mix_bits(line_number));
+    let bits = 7 << 40 | mix_bits(mix_bits(line_number / LINES_PER_ID));
     std::array::from_fn(|position| b"0123456789abcdef"[(bits >> (40 - 4 * position) & 15) as usize])
 }
 
@@ -141,10 +142,15 @@ pub async fn measure_short_lines(options: &ShortLinesOptions) -> Result<FigureLi
     list.add_with_target("segments per shard", segments_per_shard, "", AtLeast(TARGET_SEGMENTS_PER_SHARD), 0);
     list.add_figure("stored", cluster.read_store_statistics().await?.stored_bytes / 1e9, "GB");
     let rng = &mut fastrand::Rng::with_seed(1);
-    for (name, first_number, hit_count) in [("absent id", line_count, 0), ("id with its hit", 0, 1)] {
+    for (name, first_number, hit_count) in
+        [("absent id", line_count + LINES_PER_ID, 0), ("id with its hits", 0, LINES_PER_ID as usize)]
+    {
         let mut costs = Vec::new();
         for _ in 0..options.samples {
-            costs.push(measure_lookup(&mut cluster, first_number + rng.u64(..line_count), hit_count).await?);
+            costs.push(
+                measure_lookup(&mut cluster, first_number + rng.u64(..line_count - LINES_PER_ID), hit_count)
+                    .await?,
+            );
         }
         let [get_count, read_bytes] = [0, 1]
             .map(|kind| costs.iter().map(|cost| cost[kind]).sum::<f64>() / costs.len() as f64 / shard_count);

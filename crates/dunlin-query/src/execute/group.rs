@@ -44,6 +44,8 @@ pub(crate) struct GroupReader<'a> {
     pub opened_columns: Vec<(Option<ColumnId>, bool)>,
     /// A pattern visits fields in the order of their paths, so the search for the next one starts here.
     pub last_leaf_column: ColumnId,
+    /// See [`crate::ReadStrategy::skips_missing_postings`].
+    pub skips_missing_postings: bool,
     /// The first row of a group, and its [`RowGroup::list_irregular_number_columns`].
     pub irregular_columns: Option<(u32, Vec<ColumnId>)>,
     /// By the address of a selector with a pattern: the paths at which it may match.
@@ -129,7 +131,7 @@ impl<'a> GroupReader<'a> {
 
     pub fn read_postings(&mut self, column: ColumnId) -> Result<Option<Postings<'a>>> {
         let postings = match self.group.read_postings(column) {
-            Err(ReadError::NeedChunks(_)) if self.context.read_strategy.skips_missing_postings => None,
+            Err(ReadError::NeedChunks(_)) if self.skips_missing_postings => None,
             result => self.record_read(result)?.flatten(),
         };
         self.record_column(Some(column), postings.is_some());

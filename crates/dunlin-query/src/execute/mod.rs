@@ -192,6 +192,7 @@ impl SearchPlan {
             unchecked_row_count: 0,
             opened_columns: Vec::new(),
             last_leaf_column: Default::default(),
+            skips_missing_postings: context.read_strategy.skips_missing_postings,
             irregular_columns: None,
             pattern_paths: Default::default(),
         };
@@ -352,14 +353,17 @@ impl SearchPlan {
             if candidates.as_ref().is_some_and(|rows| !rows.has_ones()) && self.term_lists.is_empty() {
                 continue;
             }
-            if let Some(rounding) =
-                counted_rounding.filter(|_| !needs_hits && self.has_only_live_rows(reader))
+            if let Some(rounding) = counted_rounding.filter(|_| !needs_hits)
                 && let Some(counts) =
                     stored_counts::read_bucket_counts(&self.root, rounding, (segment, reader.group))?
             {
-                result.total += counts.iter().map(|bucket| bucket.1).sum::<u64>();
-                stored_counts.extend(counts);
-                continue;
+                if self.has_only_live_rows(reader) {
+                    result.total += counts.iter().map(|bucket| bucket.1).sum::<u64>();
+                    stored_counts.extend(counts);
+                    continue;
+                }
+                // The search scans few groups, and postings have twice the bytes of their codes.
+                reader.skips_missing_postings = true;
             }
             let old_miss_count = reader.miss_count;
             if position + 1 < group_range.len() && reader.miss_count == 0 && candidate_groups.is_none() {
