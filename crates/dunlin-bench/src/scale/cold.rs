@@ -9,6 +9,7 @@ use fastrand::Rng;
 use super::figures::{FigureList, Series, extrapolate_series, format_row_count};
 use super::workload::{LoadedCluster, Sample, Topology, WorkloadOptions, build_steady_settings};
 use crate::clock::{get_time_ms, sleep_ms};
+use crate::http::Request;
 use crate::surge::conditions::{Condition, Identifier};
 use crate::surge::dataset::{DAY_MS, Dataset, HOUR_MS, MINUTE_MS, Service};
 use crate::surge::filters::draw_error_condition;
@@ -52,6 +53,8 @@ pub struct ColdOptions {
 struct ColdCost {
     get_count: f64,
     read_bytes: f64,
+    /// The chunks that the search itself lacked: without second copies, the warming of the last hour, and merges.
+    own_bytes: f64,
     max_latency_ms: f64,
 }
 
@@ -86,6 +89,17 @@ impl ColdCluster {
         })
     }
 
+    /// Since the searcher started.
+    async fn read_missed_bytes(&self) -> Result<f64> {
+        let nodes = &self.cluster.nodes;
+        let body =
+            nodes.client.fetch_body(&nodes.searchers[0].address, &Request::new_get("/metrics")).await?;
+        let text = String::from_utf8_lossy(&body);
+        let samples =
+            text.lines().filter(|line| line.starts_with(r#"dunlin_fill_missed_bytes_total{cause="search""#));
+        samples.map(|line| Ok(line.rsplit(' ').next().unwrap_or_default().parse::<f64>()?)).sum()
+    }
+
     /// With `covers_all_indexes`, a search of one index is sent to all, and must have no match in the others.
     async fn measure_searches(
         &mut self,
@@ -105,6 +119,7 @@ impl ColdCluster {
             let after = self.cluster.nodes.read_store_counters().await?;
             let (get_count, read_bytes) = (after[0] - before[0], after[1] - before[1]);
             eprintln!("{kind}: {:.0} ms, {get_count} GETs, {read_bytes} bytes", sample.get_latency_ms());
+            cost.own_bytes += self.read_missed_bytes().await? / f64::from(self.sample_count);
             cost.get_count += get_count / f64::from(self.sample_count);
             cost.read_bytes += read_bytes / f64::from(self.sample_count);
             cost.max_latency_ms = cost.max_latency_ms.max(sample.get_latency_ms());
@@ -221,6 +236,11 @@ pub async fn measure_id_lookups(options: &ColdOptions) -> Result<FigureList> {
                 0,
             );
             list.add_figure(
+                format!("absent {name}, its own chunks per shard"),
+                absent.own_bytes / shard_count / 1e6,
+                "MB",
+            );
+            list.add_figure(
                 format!("{name} with its hits, GETs per shard"),
                 in_all.get_count / shard_count,
                 "",
@@ -292,6 +312,11 @@ pub async fn measure_day_searches(options: &ColdOptions) -> Result<FigureList> {
                 "B",
                 AtMost(max_bytes),
                 TARGET_ROW_COUNT,
+            );
+            list.add_figure(
+                format!("{name}, its own chunks per row"),
+                cost.own_bytes / row_count as f64,
+                "B",
             );
             list.add_figure(format!("{name}, slowest of {}", options.samples), cost.max_latency_ms, "ms");
             series.push((row_count as f64, cost.read_bytes / 1e9));

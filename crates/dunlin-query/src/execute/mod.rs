@@ -256,17 +256,18 @@ impl SearchPlan {
         result: &mut PartialResult,
     ) -> ReadResult<()> {
         let (segment, chunks, segment_id) = (reader.segment, reader.chunks, reader.context.summary.id);
-        // The columns of a recent segment are cached, and its histograms have short intervals.
-        let is_old = !reader.context.read_strategy.is_fetched_elsewhere;
-        let counted_rounding = self
-            .find_histogram_rounding()
-            .filter(|_| is_old && segment.find_columns(DOC_COUNT_FIELD).next().is_none());
+        let counted_rounding = self.find_histogram_rounding().filter(|rounding| {
+            stored_counts::may_use_counts(rounding, reader.context.summary)
+                && segment.find_columns(DOC_COUNT_FIELD).next().is_none()
+        });
         let uses_probes = !self.probes.is_empty() && reader.context.summary.filter_chunk_count > 0;
         let mut candidate_groups = None;
         if uses_probes || !self.id_lists.is_empty() {
             // A word of a counted column, such as a level, is not worth its filter chunk.
             let group = segment.get_group(group_range.start.midpoint(group_range.end - 1), chunks);
+            let is_old = !reader.context.read_strategy.is_fetched_elsewhere;
             let sample = counted_rounding
+                .filter(|_| is_old)
                 .map(|rounding| stored_counts::read_bucket_counts(&self.root, rounding, (segment, group)));
             let loads_word_chunks = is_old && sample.transpose()?.flatten().is_none();
             let mut pruner = GroupPruner {

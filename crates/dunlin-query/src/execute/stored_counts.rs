@@ -2,7 +2,7 @@
 //!
 //! Invariant: the counts are used only if whether a row matches follows from its value in one counted column.
 
-use dunlin_core::{Result, convert_to_milliseconds};
+use dunlin_core::{Result, SegmentSummary, convert_to_milliseconds};
 use dunlin_date::Rounding;
 use dunlin_segment::{ColumnInfo, CountedValue, MINUTE_MILLISECONDS, RowGroup, SegmentReader};
 
@@ -120,6 +120,13 @@ impl<'a> TestBuilder<'a> {
         }
         Some(test)
     }
+}
+
+/// False for a segment without counts, and for buckets that are shorter than a minute.
+pub(super) fn may_use_counts(rounding: &Rounding, summary: &SegmentSummary) -> bool {
+    let time = convert_to_milliseconds(summary.time_range.start);
+    summary.filter_chunk_count > 0
+        && rounding.next_bucket(time).saturating_sub(rounding.round_down(time)) >= MINUTE_MILLISECONDS
 }
 
 /// The start of each bucket that has a match of `root` in `group`, with the count. A bucket may repeat. `None` if the
