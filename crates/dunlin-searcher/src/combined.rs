@@ -22,6 +22,9 @@ use crate::reading::{SegmentJob, SegmentReads};
 
 /// Scanning a larger segment costs more than opening it.
 const MAX_MEMBER_ROW_COUNT: u32 = 16_384;
+/// Every member saves the same time, so small ones get the memory first: one of up to this many rows is combined only
+/// while under this percentage of the capacity is used.
+const MEMBER_CLASSES: [(u32, u64); 3] = [(MAX_MEMBER_ROW_COUNT, 30), (4_095, 75), (255, 95)];
 const MAX_MEMBER_BYTES: u64 = 2 << 20;
 /// The limits of one combined segment. The last two bound the memory of its build, as they do for a stored row group.
 const MAX_ROW_COUNT: u64 = 65_536;
@@ -237,12 +240,17 @@ impl CombinedCache {
         )
     }
 
-    /// Whether a build would fit, or would take its memory from a much larger tenant.
-    fn has_room(&self, tenant: u64) -> bool {
+    /// The most rows of a new member, or 0 if none fits. A much larger tenant leaves room for small ones, since it loses its own.
+    pub(crate) fn find_max_member_rows(&self, tenant: u64) -> u32 {
         let (state, margin) = (self.state.lock(), self.capacity_bytes / 8);
-        let own_bytes = state.tenant_bytes.get(&tenant).copied().unwrap_or(0);
-        state.count_bytes() + margin < self.capacity_bytes
-            || state.find_largest_tenant().is_some_and(|(_, bytes)| bytes > own_bytes + margin)
+        let (used_bytes, own_bytes) =
+            (state.count_bytes(), state.tenant_bytes.get(&tenant).copied().unwrap_or(0));
+        let has_larger_tenant =
+            state.find_largest_tenant().is_some_and(|(_, bytes)| bytes > own_bytes + margin);
+        let used_bytes = if has_larger_tenant { used_bytes.min(self.capacity_bytes / 2) } else { used_bytes };
+        let fitting =
+            MEMBER_CLASSES.iter().find(|(_, percent)| used_bytes < self.capacity_bytes / 100 * percent);
+        fitting.map_or(0, |(row_count, _)| *row_count)
     }
 
     fn insert_combination(&self, tenant: u64, combination: Combination, build_time: MonotonicTime) {
@@ -345,7 +353,12 @@ impl CombinedCache {
             let wall_time = environment.get_wall_time();
             let jobs = tasks.into_iter().map(|(task, index)| (SegmentJob::new(0, &task, wall_time), index));
             let mut tasks = std::collections::VecDeque::from_iter(jobs);
-            while !tasks.is_empty() && self.has_room(tenant) {
+            loop {
+                let max_row_count = self.find_max_member_rows(tenant);
+                tasks.retain(|(job, _)| job.entry.summary.row_count <= max_row_count);
+                if tasks.is_empty() {
+                    break;
+                }
                 let paths = if reads_all_paths { ColumnPaths::All } else { self.list_recent_paths(tenant) };
                 let (reads, clock) = (reads.clone(), environment.clone());
                 let build = move || {

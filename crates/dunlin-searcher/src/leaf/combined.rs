@@ -138,6 +138,7 @@ impl Execution<'_> {
             }
         }
         let (mut searches, mut due_groups) = (Vec::new(), Vec::new());
+        let max_row_count = node.combined.find_max_member_rows(tenant);
         for PlanTasks { plan, paths, segments } in groups {
             let Some(paths) = paths.filter(|_| segments.len() >= MIN_MEMBER_COUNT) else { continue };
             let (mut uncombined, now) = (Vec::new(), node.environment.get_monotonic_time());
@@ -145,7 +146,9 @@ impl Execution<'_> {
             searches.extend(found.into_iter().map(|found| (plan.clone(), found)));
             let reads_all_paths = paths == ColumnPaths::All;
             uncombined.retain(|&position| {
-                node.combined.record_search(&self.tasks[tasks[position].0], reads_all_paths)
+                let task = &self.tasks[tasks[position].0];
+                task.entry.summary.row_count <= max_row_count
+                    && node.combined.record_search(task, reads_all_paths)
             });
             due_groups
                 .extend((uncombined.len() >= MIN_MEMBER_COUNT).then_some((reads_all_paths, uncombined)));
