@@ -42,7 +42,7 @@ struct FilterBuild<'a> {
 }
 
 impl SegmentOperation for FilterBuild<'_> {
-    const FILL_CAUSE: FillCause = FillCause::Search;
+    const FILL_CAUSE: FillCause = FillCause::Prefetch;
 
     async fn run_cached_jobs(
         &self,
