@@ -44,7 +44,39 @@ The profile of 8 M rows is now flat. The kernel has 22% of it, much of that in p
 - **That one result per worker made counts by message expensive.** A searcher on one core took the same 52 ms. The cost was cache misses on copies of the terms.
 - **That a hash set may reserve for a whole batch.** It took 64 KB for 1,700 hashes, and a test of the memory limit needed 19 passes instead of 6.
 
-## Not done
+## Left by the first round
 
 - Counts by message are 1.3 times OpenSearch, which counts global ordinals. Dunlin still rebuilds each matching message, at about 200 ns. Counting by template and variables would need their text only for the returned buckets and their ties.
 - Counting user ids waits for one cache miss per row, in an array larger than the second-level cache.
+
+## A second round
+
+The first 240 steps of `scale` on 20 M rows were replayed on a new searcher with 4 cores. Index builds had about 30% of the samples and the kernel 11%. Later steps cost a third less, mostly in groups with children.
+The machine had a load of 65 to 150, and a scalar increment of a counter took about 1 ns. So each change removes scalar work per row.
+
+The figures are CPU ns per row for one repeated search of all 20 M rows, from two alternating pairs of builds without link-time optimization. The changes were built together, and each row names a search that mainly uses its change.
+
+| Cause | Change | Search | Before | After | Cost |
+|---|---|---|--:|--:|---|
+| 4 bytes per counted integer, and 8 per listed one | One byte with a carry into the map, and 4 | Top users | 8.7, 10.1 | 4.4, 5.0 | A count above 255 has an entry in the map. |
+| Selected rows were hashed and then sorted by key | Frequent keys are extracted by vector compression | Hosts over time | 7.4, 7.6 | 4.5, 4.9 | It needs AVX-512. Other CPUs sort more rows than before, which was not measured. |
+| A division per value | Multiplication with Markstein's correction, which rounds alike | Percentiles over time | 3.4, 3.7 | 2.5, 2.8 | |
+| Each bucket built and sorted a set that the merge turned into registers | Mostly new hashes are only listed | Distinct users by status | 9.7, 11.7 | 7.2, 8.2 | Up to 16 listed hashes per member of a set |
+| Terms were compared as 128-bit integers | 64-bit words | Top pods | 3.3, 3.8 | 2.5, 2.7 | |
+| Every repeated message was compared | Sums by hash bound the counts, and only the candidates' text is read. Measured alone. | Top error messages | 7.3, 10.0 | 6.4, 6.0 | A wasted pass if no message stands out |
+
+Three changes have no figure of their own:
+
+- A build of a coded column counts and converts per stored code. Its functions fell from about 15% of the samples to about 9%.
+- A condition on pods used hashed postings, which compare each candidate, at 70 ns for each row of a busy pod. Columns of up to 8 bytes per row now share the aggregations' index, and a frequent value is scanned.
+- A pass of an aggregation that cannot restart begins on the pool. The I/O thread's share of the largest search fell from 12.0, 11.7 and 12.1% to 10.1, 10.1 and 9.8%.
+
+### What failed
+
+| Attempt | Result |
+|---|---|
+| Transparent huge pages from the start | Page faults fell from 915,000 to 4,000, but the steps took 1.07 and 0.95 times the CPU, and the process 10% more memory. A fault's time is mostly the first touch of the memory. |
+| No result cache, on the guess that results which nobody reuses cost page faults | 2.94 and 2.92 ns per row, against 2.86 and 3.06 with it |
+| Starting the first pass on the pool too | The I/O thread's share fell to 8%, but every worker then makes the attempt that fails. The search took 0 to 35% more CPU. |
+
+The profile is now flat, with no function above 4%. The target of 2 ns needs dictionaries that segments share, since each segment's 5,000 pods are hashed or merged again, and fewer builds in a searcher's first minutes.
