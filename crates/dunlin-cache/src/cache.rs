@@ -19,7 +19,7 @@ const ENTRY_OVERHEAD_BYTES: u64 = 160;
 /// An entry must fit in one shard of the memory tier.
 const MIN_SHARD_BYTES: u64 = 64 << 20;
 const MIN_QUEUE_BYTES: u64 = 32 << 20;
-const MAX_QUEUE_BYTES: u64 = 128 << 20;
+const MAX_QUEUE_BYTES: u64 = 64 << 20;
 /// A purge scans the whole memory tier, so removals are batched.
 const PURGE_DELAY: Duration = Duration::from_secs(1);
 
@@ -28,7 +28,7 @@ type ChunkKey = (SegmentId, ChunkRange);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CacheConfig {
     /// The bound of the memory tier. The queue of disk writes may hold a quarter as much again (from 32 to
-    /// 128 MiB), plus one entry that is larger than the queue.
+    /// 64 MiB), plus one entry that is larger than the queue.
     pub memory_bytes: u64,
     /// The bound of the disk tier's files.
     pub disk_bytes: u64,
