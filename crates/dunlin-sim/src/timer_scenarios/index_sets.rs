@@ -1,6 +1,7 @@
 //! Writes to many indexes, and compares searches of all of them with a model.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use dunlin_catalog::{AutoCreate, IndexSettings, ResolveOptions, Retention};
 use dunlin_cluster::Role;
@@ -8,7 +9,8 @@ use dunlin_core::{Result, format_error};
 use dunlin_protocol::WriteCondition;
 use dunlin_query::{AggregationResult, BucketKey};
 use dunlin_router::{BulkWrite, ItemAction, TargetName, WriteItem};
-use dunlin_searcher::{SearchCall, SearchOptions};
+use dunlin_schema::{FieldMapping, FieldType, Mapping};
+use dunlin_searcher::{SearchCall, SearchOptions, SearchTarget};
 use serde_json::{Value, json};
 
 use super::Client;
@@ -76,11 +78,10 @@ impl Client {
         Ok(())
     }
 
-    /// Compares the newest hits, and the count and the sum of `number` by index, of the rows that `query` selects from the
-    /// indexes whose number starts with `prefix`.
+    /// Compares the hits with the greatest `number`, and its count and sum by index, of the rows that `query` selects.
     async fn check_set_aggregation(
         &self,
-        (prefix, query): (&str, Value),
+        (target, query): (SearchTarget, Value),
         documents: &Documents,
         is_match: impl Fn(usize, &Value) -> bool,
     ) -> Result<()> {
@@ -91,7 +92,7 @@ impl Client {
             json!({"size": hit_count, "sort": [{"number": "desc"}], "query": query, "aggs": aggregations});
         let request = dunlin_dsl::parse_search(body.to_string().as_bytes(), &[], 0)?.request;
         let options = SearchOptions { wait_for_writes: true, ..SearchOptions::default() };
-        let call = SearchCall { target: create_target(&format!("set-{prefix}*")), request, options };
+        let call = SearchCall { target, request, options };
         let result =
             self.send_request(|clients| async move { clients.search.search(call).await }).await?.result;
         let (mut actual, mut expected) = (BTreeMap::new(), BTreeMap::<_, (u64, f64)>::new());
@@ -104,7 +105,7 @@ impl Client {
         }
         let mut numbers = Vec::new();
         for (&(index, _), document) in documents {
-            if index.to_string().starts_with(prefix) && is_match(index, document) {
+            if is_match(index, document) {
                 let key = BucketKey::Value(dunlin_query::Value::String(format!("set-{index}")));
                 let ((count, sum), number) = (expected.entry(key).or_default(), document["number"].as_f64());
                 (*count, *sum) = (*count + 1, *sum + number.unwrap_or_default());
@@ -127,8 +128,13 @@ impl Client {
         &self,
         random: &mut fastrand::Rng,
         documents: &Documents,
+        point_in_time: Option<&String>,
     ) -> Result<()> {
-        let prefix = random.choice(["", "", "", "1"]).unwrap_or_default();
+        let omits_indexes = point_in_time.is_none() && random.u8(..4) == 0;
+        let target = match point_in_time {
+            Some(id) => SearchTarget::PointInTime { id: id.clone(), keep_alive: None },
+            None => create_target(if omits_indexes { "set-*,-set-1*" } else { "set-*" }),
+        };
         let start = self.get_indexer().environment.get_wall_time() / 1_000_000 - random.i64(0..9_000_000);
         let (kind, trace) = (random.u8(..4), format_trace(random.u64(..TRACE_COUNT)));
         let text = ["level:INFO", "NOT level:INFO", "NOT _index:set-2*", &format!("done AND NOT {trace}")]
@@ -137,13 +143,14 @@ impl Client {
         let filter = json!([{"range": {"@timestamp": {"gte": start}}}, {"query_string": {"query": text}}]);
         let is_match = |index: usize, document: &Value| {
             document["@timestamp"].as_i64() >= Some(start)
+                && !(omits_indexes && index.to_string().starts_with('1'))
                 && match kind {
                     0 | 1 => (document["level"] == "INFO") == (kind == 0),
                     2 => !index.to_string().starts_with('2'),
                     _ => document["message"].as_str().is_some_and(|text| !text.contains(&trace)),
                 }
         };
-        self.check_set_aggregation((prefix, json!({"bool": {"filter": filter}})), documents, is_match).await
+        self.check_set_aggregation((target, json!({"bool": {"filter": filter}})), documents, is_match).await
     }
 
     fn count_built_segments(&self) -> u64 {
@@ -181,6 +188,7 @@ impl Client {
                 return Err(format_error!(Internal, "a search without matches built {built_count} segments"));
             }
         }
+        let mut point_in_time = None;
         for step in 0..STEP_COUNT {
             let (mut changes, new_field) = (BTreeMap::new(), format!("field{}", step / 8));
             for _ in 0..random.usize(1..12) {
@@ -220,12 +228,36 @@ impl Client {
                     })
                     .await?;
                     documents.retain(|key, _| key.0 != index);
+                    point_in_time = None;
+                }
+                // The index then needs another plan than those that its segments were combined with.
+                10..14 if let Some(&(index, _)) = random.choice(Vec::from_iter(documents.keys())) => {
+                    self.send_request(|clients| async move {
+                        let uuid = clients.catalog.get_index(&format!("set-{index}")).await?.uuid;
+                        let fields = [("level".to_owned(), FieldMapping::new(FieldType::Text))].into();
+                        let mapping = Mapping { fields, ..Mapping::default() };
+                        clients.catalog.update_mapping(vec![uuid], mapping, Default::default()).await
+                    })
+                    .await?
                 }
                 3..10 => continue,
                 _ => {}
             }
             for _ in 0..3 {
-                self.check_random_aggregation(&mut random, &documents).await?;
+                self.check_random_aggregation(&mut random, &documents, None).await?;
+            }
+            if let Some((id, old_documents)) = &point_in_time {
+                self.check_random_aggregation(&mut random, old_documents, Some(id)).await?;
+            }
+            if step % 16 == 0 {
+                let open = |clients: dunlin_node::NodeClients| async move {
+                    let options = SearchOptions { wait_for_writes: true, ..SearchOptions::default() };
+                    clients
+                        .search
+                        .open_point_in_time(create_target("set-*"), options, Duration::from_secs(3_600))
+                        .await
+                };
+                point_in_time = Some((self.send_request(open).await?.id, documents.clone()));
             }
             let trace = format_trace(random.u64(..TRACE_COUNT));
             let has_trace =
@@ -277,7 +309,7 @@ impl Client {
         documents.retain(|key, _| key.0 % 2 != 0);
         self.cluster.executor.sleep_seconds(180.0).await;
         for _ in 0..8 {
-            self.check_random_aggregation(random, &documents).await?;
+            self.check_random_aggregation(random, &documents, None).await?;
         }
         self.check_set_search(json!({"match": {"message": "done"}}), &documents, |_| true).await
     }
