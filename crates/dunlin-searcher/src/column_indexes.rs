@@ -30,9 +30,9 @@ const MAX_POSTINGS_PERCENT: u64 = 85;
 const MAX_PROJECTION_PERCENT: u64 = 70;
 /// A fuller cache builds no index of a secondary entry. See [`State::is_secondary`].
 const MAX_SECONDARY_PERCENT: u64 = 50;
-/// A fuller cache removes the secondary entries, and those that no search has read for over `MAX_IDLE_INTERVAL_COUNT`.
+/// A fuller cache removes the secondary entries.
 const SECONDARY_EVICTION_PERCENT: u64 = 65;
-/// A fuller cache without those removes the projections.
+/// A fuller cache without those removes entries that no search has read for over `MAX_IDLE_INTERVAL_COUNT`, then projections.
 const PROJECTION_EVICTION_PERCENT: u64 = 84;
 /// A fuller cache without those removes the indexes of the largest tenant's oldest rows, which the fewest searches cover.
 const PRIMARY_EVICTION_PERCENT: u64 = 95;
@@ -122,15 +122,21 @@ impl State {
             segment.end_time >= self.recent_start
                 && segment.run.as_ref().is_some_and(|run| run.layout.get().is_none())
         };
-        let is_idle = |segment: &IndexedSegment| {
-            self.interval_number - segment.last_interval_number.load(Ordering::Relaxed)
-                > MAX_IDLE_INTERVAL_COUNT
-        };
-        let entries = self.segments.values();
-        let entries = entries
-            .filter(|segment| is_idle(segment) || self.is_secondary(segment) && !has_only_cells(segment));
+        let entries = self.segments.values().filter(|segment| self.is_secondary(segment) && !has_only_cells(segment));
         for id in Vec::from_iter(entries.map(|segment| segment.id)) {
             self.remove_segment(id);
+        }
+    }
+
+    /// Removes only as many as end below `PROJECTION_EVICTION_PERCENT`, since their searches may have merely paused.
+    fn remove_idle_entries(&mut self) {
+        let entries = self.segments.values().map(|segment| (segment.last_interval_number.load(Ordering::Relaxed), segment.id));
+        let mut entries = Vec::from_iter(entries.filter(|(number, _)| self.interval_number - number > MAX_IDLE_INTERVAL_COUNT));
+        entries.sort_unstable();
+        for (_, id) in entries {
+            if self.exceeds_percent(PROJECTION_EVICTION_PERCENT) {
+                self.remove_segment(id);
+            }
         }
     }
 
@@ -325,6 +331,7 @@ impl ColumnIndexCache {
         let mut state = self.state.write();
         if state.exceeds_percent(SECONDARY_EVICTION_PERCENT) {
             state.remove_secondary_entries();
+            state.remove_idle_entries();
         }
         if state.exceeds_percent(PROJECTION_EVICTION_PERCENT) {
             let segments = Vec::from_iter(state.segments.values().cloned());
@@ -474,6 +481,18 @@ mod tests {
         cache.expire_segments(MonotonicTime::default(), 0);
         assert_eq!(cache.count_bytes() / (16 << 10), 39);
         assert!(may_build(&cache, 24, IndexRank::Projection) && !may_build(&cache, 23, IndexRank::Primary));
+    }
+
+    #[test]
+    fn pause_of_searches_frees_only_room_for_new_indexes() {
+        let cache = create_cache();
+        assert_eq!(reserve_segments(&cache, 1, 0..60), 60);
+        for interval_count in 1..10 {
+            open_segment(&cache, 1, 0);
+            cache.expire_segments(MonotonicTime::default() + RENEWAL_INTERVAL * interval_count, 0);
+        }
+        assert_eq!(cache.count_bytes(), 53 * (16 << 10));
+        assert!(cache.state.read().segments.contains_key(&(create_summary(0).id, false)));
     }
 
     #[test]
