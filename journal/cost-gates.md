@@ -19,3 +19,59 @@ Warming also counts only the memory that searched chunks leave. Its gain was not
 
 A class is a priority, a magnitude of the time range, and whether the search has aggregations or a field pattern. Its cost is the CPU time of all its leaves, plus loaded bytes at 70 MB/s.
 Each gate admits 0.26 s of that per core. The cost counts only while requests queue and some searcher uses half of its cores. Otherwise searches wait for the store, and a bound only idles the tier.
+
+## Three runs on separate machines
+
+The machines of `full-hour-runs.md`, one run each, in builds without link-time optimization, ended at 235 to 275 s. Their hosts took up to 59% of some searchers' cores. No checked answer was wrong.
+Each run had several changes, so none has a gain by itself.
+
+| | Before | 1 | 2 | 3 (kept) |
+|---|--:|--:|--:|--:|
+| The cost counts | | while requests queue or loads are slow | never, by a bug | as above |
+| The index cache | evicts nothing | yields to searched chunks | has its full size | the same |
+| A home's period | time | time and sequence | the same: 216 to 243 slots | sequence: 71 to 80 slots |
+| 5 searchers: answered of 574 a second | 5 | 47 | 174 | 229 |
+| Missed by searches, MB/s | 1,207 | 111 | 767 | 700 |
+| Cores in use, of 40 | 23 | 6 | 24 | 19 |
+| 38 searchers: answered of 4,300 a second | 182 | 1,113 | 1,353 | 2,015 |
+| Of the started searches | 11% | 99% | 96% | 98% |
+| CPU per answer, ms | 1,000 | 125 | 123 | 94 |
+| Shard and leaf calls per answer | 312 | 67 | 88 | 52 |
+| Missed by searches, MB/s | 1,423 | 60 | 164 | 78 |
+
+Run 2 added its searchers 65 s late, and its plateau figures cover 15 s. In run 3 the searchers' machines were about 21% idle, and their tunnels and kernels took another 20%.
+
+CPU on the plateau of run 3, from a sample of one search in eight. It is the time in slots, which includes what hosts took. Shares are of the answered mix, in which panels are refused first.
+
+| Class | Share of answers, % | ms each | Segments executed | Share of CPU, % |
+|---|--:|--:|--:|--:|
+| Newest lines, up to 18 minutes | 33 | 81 | 749 | 23 |
+| Newest lines, up to an hour | 10 | 318 | 1,712 | 29 |
+| Multi-day | 6 | 352 | 1,543 | 17 |
+| Look-ups of an id | 13 | 72 | 2,703 | 8 |
+| A word in any field, over an hour | 0.6 | 1,560 | 2,100 | 8 |
+| Repeated alerts | 21 | 17 to 22 | 340 | 3 |
+| Repeated panels | 6 | 40 to 183 | 300 to 560 | 4 |
+| First aggregations | 1 | 320 to 650 | 950 to 1,900 | 4 |
+
+Its hottest function, with 7% of one searcher's samples, looked codes up in a bitmap. An excluded value is now tested as a range. On one busy machine, with 28 M rows, a count of a level without one pod then cost
+6.25, 4.5 and 4.5 ms, against 9.2, 5.2 and 5.2 in alternation. The first pair included builds.
+
+## What failed
+
+- **Letting the index cache yield to searched chunks.** A missed byte costs more than an index byte saves, but the chunks did not fit even then. The runs' indexes fell from 900 MB to 90, and an hour's newest lines cost 743 ms instead of 272.
+- **Slow loads as a sign of congestion.** Nearly every search of a cold tier waits for the store, so the gates held five searchers at 6 of 40 cores, and the caches warmed slowly.
+- **A period of both time and sequence numbers, each rounded from the segment's density.** Neighbours rounded differently, which tripled the slots and the calls.
+- **Reading loads from `Topology::searchers`.** That list is cached until members change, so every load was 0.
+- **One machine** showed the causes of CPU, but none of these four.
+- **No hedges while a gate refuses.** Run 3 hedged one call in 17, probably the costly ones. On one busy machine, which rarely refused, an answer cost 20.7 to 23.6 ms without them and 21.1 to 24.9 with. It was not kept.
+
+## What remains
+
+| Limit | Evidence |
+|---|---|
+| Five searchers cannot hold the searched bytes. | Searches read about 64 of a row's 80 bytes, or 17 GB with the shard units' copies. Derived data leaves 15.5 GB, and the fullest searcher had twice the bytes of the emptiest. |
+| A look-up loads whole chunks for a few rows. | 7.9 MB per look-up, and 230 MB/s for fetches, on five searchers. That is about half of all misses. |
+| The index grew to 32 shards, each with about ten fresh or late segments. | A count over a minute costs 17 ms. A growth by half follows one hot shard. |
+| The runs' indexes do not fit either. | An hour's newest lines still execute over half of the segments. |
+| A look-up probes every segment's filter. | 27 µs for each of 2,700 segments. |

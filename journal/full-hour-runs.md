@@ -66,6 +66,9 @@ Refused calls now go only to warm replicas, and the root's bound follows refusal
 One machine has no links to saturate, and its 28 M rows fill too few homes. So only separate machines can tell whether, with admission by cost at the roots and smaller homes,
 the caches of five searchers stop missing, goodput holds on the plateau, and what each class then costs at 220 M rows.
 
+A second run asked the same of a full-size index cache, and a third of homes by sequence number and a working saturation signal. The last answered 229 of 574 and 2,015 of 4,300 searches a second.
+[cost-gates.md](cost-gates.md) has all three.
+
 ## `tenth` at 4712cad3
 
 One run with 760 M lines: 8 store machines of 3 cores, 6 indexers, 6 generators, and 38 machines of 5 cores with four searchers each. The preload took 615 s.

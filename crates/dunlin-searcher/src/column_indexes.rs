@@ -122,7 +122,8 @@ impl State {
             segment.end_time >= self.recent_start
                 && segment.run.as_ref().is_some_and(|run| run.layout.get().is_none())
         };
-        let entries = self.segments.values().filter(|segment| self.is_secondary(segment) && !has_only_cells(segment));
+        let entries =
+            self.segments.values().filter(|segment| self.is_secondary(segment) && !has_only_cells(segment));
         for id in Vec::from_iter(entries.map(|segment| segment.id)) {
             self.remove_segment(id);
         }
@@ -130,8 +131,13 @@ impl State {
 
     /// Removes only as many as end below `PROJECTION_EVICTION_PERCENT`, since their searches may have merely paused.
     fn remove_idle_entries(&mut self) {
-        let entries = self.segments.values().map(|segment| (segment.last_interval_number.load(Ordering::Relaxed), segment.id));
-        let mut entries = Vec::from_iter(entries.filter(|(number, _)| self.interval_number - number > MAX_IDLE_INTERVAL_COUNT));
+        let entries = self
+            .segments
+            .values()
+            .map(|segment| (segment.last_interval_number.load(Ordering::Relaxed), segment.id));
+        let mut entries = Vec::from_iter(
+            entries.filter(|(number, _)| self.interval_number - number > MAX_IDLE_INTERVAL_COUNT),
+        );
         entries.sort_unstable();
         for (_, id) in entries {
             if self.exceeds_percent(PROJECTION_EVICTION_PERCENT) {

@@ -22,13 +22,46 @@ const SCANNED_CODES_PER_GATHER: usize = 64;
 
 type CodeRuns = SmallVec<[Range<u32>; 2]>;
 
+/// The form of some runs of codes that is the fastest to test.
+enum CodeSet {
+    Inside(Range<u32>),
+    /// As for an excluded value. A bitmap of a large dictionary is slow both to build and to look up.
+    Outside(Range<u32>),
+    Listed(Bitmap),
+}
+
+impl CodeSet {
+    fn new(runs: &[Range<u32>], code_count: u32) -> Self {
+        match runs {
+            [run] => Self::Inside(run.clone()),
+            [first, last] if first.start == 0 && last.end == code_count => {
+                Self::Outside(first.end..last.start)
+            }
+            _ => {
+                let mut codes = Bitmap::new_empty(code_count);
+                runs.iter().cloned().flatten().for_each(|code| codes.insert(code));
+                Self::Listed(codes)
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn contains(&self, code: u32) -> bool {
+        match self {
+            Self::Inside(range) => range.contains(&code),
+            Self::Outside(range) => !range.contains(&code),
+            Self::Listed(codes) => codes.contains(code),
+        }
+    }
+}
+
 /// Neither every row nor none has a code in `runs`.
 struct CodeCondition {
     column: Arc<CodedColumn>,
     /// Ascending, not empty and not adjacent.
     runs: CodeRuns,
-    /// The same codes, if there are several runs.
-    codes: Option<Bitmap>,
+    /// The same codes.
+    codes: CodeSet,
     /// In the whole segment.
     row_count: u32,
 }
@@ -53,13 +86,13 @@ impl CodeCondition {
         let mut words = Vec::with_capacity(length.div_ceil(64) as usize);
         prefetch_elements(part.as_bytes());
         match &self.codes {
-            Some(codes) => kernels::match_set(&part, codes, &mut words),
-            None => kernels::match_range(
-                &part,
-                self.runs[0].start.into(),
-                (self.runs[0].end - 1).into(),
-                &mut words,
-            ),
+            CodeSet::Listed(codes) => kernels::match_set(&part, codes, &mut words),
+            CodeSet::Inside(range) | CodeSet::Outside(range) => {
+                kernels::match_range(&part, range.start.into(), (range.end - 1).into(), &mut words)
+            }
+        }
+        if let CodeSet::Outside(_) = self.codes {
+            words.iter_mut().for_each(|word| *word = !*word);
         }
         Bitmap::from_words(words, length)
     }
@@ -71,8 +104,7 @@ impl CodeCondition {
         for index in 0..rows.len() {
             let code = codes.get_u32(rows[index]);
             rows[match_count] = rows[index];
-            let is_match = self.codes.as_ref().map_or(self.runs[0].contains(&code), |set| set.contains(code));
-            match_count += usize::from(is_match);
+            match_count += usize::from(self.codes.contains(code));
         }
         rows.truncate(match_count);
     }
@@ -140,11 +172,7 @@ impl RowFilter {
             0 => Self::create_empty(),
             row_count if row_count == column.count_rows(&(0..column.get_code_count())) => Self::default(),
             row_count => {
-                let codes = (runs.len() > 1).then(|| {
-                    let mut codes = Bitmap::new_empty(column.get_code_count());
-                    runs.iter().cloned().flatten().for_each(|code| codes.insert(code));
-                    codes
-                });
+                let codes = CodeSet::new(&runs, column.get_code_count());
                 Self { conditions: vec![CodeCondition { column, runs, codes, row_count }], ..Self::default() }
             }
         }
