@@ -85,3 +85,18 @@ async fn each_shard_of_an_index_is_searched_on_a_view_of_its_replica() {
     assert_eq!(answer, read_answer(&cluster.client.search(create_call(&[&index])).await.unwrap()));
     cluster.assert_search(&[&index]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn refused_leaf_of_a_long_range_runs_on_no_cold_searcher() {
+    let (mut cluster, index) =
+        (TestCluster::start(1, create_distributed_config()).await, create_index(1, &[1]));
+    cluster.config.scheduler.max_admitted_searches = 0;
+    cluster.add_searchers(1).await;
+    cluster.assign_replicas(&index, [(0, dunlin_cluster::ReplicaState::Serving)]);
+    for _ in 0..12 {
+        cluster.add_segment(&index, 1, 1_000, Residence::OwnerAndStore).await;
+    }
+    let error = cluster.client.search(create_call(&[&index])).await.err().unwrap();
+    assert_eq!(error.kind, dunlin_core::ErrorKind::Overloaded);
+    assert!(cluster.sum_statuses(|status| status.executed_segment_count) < 12);
+}
