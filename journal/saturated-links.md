@@ -56,3 +56,11 @@ So at that loss a link is still blamed now and then.
 
 At `tenth`, indexers sent 115 to 185 MB/s in the first 90 s, and the acknowledgement p99 was 0.5 to 5 s. The rate of chunks to searchers follows only the event loop's lag, and its floor grows with the cores on which
 the indexer started. Lowering it while the log is congested changed nothing in simulation, where 40 cold searchers on links of 5 MB/s left that p99 under 400 ms. It would also send searchers to the store during a brownout. It needs separate machines to judge.
+
+## Searchers that take over
+
+In the simulated test of a backlogged slow indexer, a slow searcher is ejected too. A healthy one then loaded its units, stalled for over 2 s and was removed, which left one searcher of three.
+As for indexers, the timeout is now doubled for 8 s after a peer's removal or quarantine. A second failure in that time is detected after 4 s instead of 2 s.
+
+A healthy searcher was removed in 1 of 12 seeds before, and in 1 of 30 on a later commit with the change, so the gain is not established. That one stalled for about 5 s. The scenario has 100 times the real
+CPU cost per byte, and the simulator charges a receiver for a whole burst when it is sent.

@@ -101,6 +101,8 @@ pub struct Observations {
     pub(super) shared_gap: Duration,
     /// The last removal of an indexer that was not draining.
     pub(super) takeover_time: MonotonicTime,
+    /// The last removal of a searcher that was not draining, or start of a searcher's quarantine.
+    pub(super) searcher_loss_time: MonotonicTime,
     /// The last pause of an indexer that ended within its raised timeout.
     pub(super) short_pause_time: Option<MonotonicTime>,
     /// The start and the number of the last round of periodic probes.
@@ -124,6 +126,7 @@ impl Observations {
             shared_store_failures: SharedStoreFailures::default(),
             shared_gap: Duration::ZERO,
             takeover_time: MonotonicTime::default(),
+            searcher_loss_time: MonotonicTime::default(),
             short_pause_time: None,
             probe_round: Default::default(),
             retained_indexers: Vec::new(),
@@ -310,8 +313,11 @@ impl Observations {
         let Some(MemberObservations { member, heartbeats, health, .. }) = self.members.remove(&id) else {
             return;
         };
-        if member.role == Role::Indexer && member.status != crate::MemberStatus::Draining {
-            self.takeover_time = self.get_tick_time();
+        match member.role {
+            _ if member.status == crate::MemberStatus::Draining => {}
+            Role::Indexer => self.takeover_time = self.get_tick_time(),
+            Role::Searcher => self.searcher_loss_time = self.get_tick_time(),
+            Role::Coordinator => {}
         }
         if health == Health::Failed && member.role != Role::Coordinator {
             self.failed_workers.push_front((member, heartbeats));
@@ -360,6 +366,9 @@ impl Observations {
         for (id, row) in &mut self.members {
             let health = decision.get_health(*id);
             if let Some(cause) = health.get_quarantine_cause() {
+                if row.member.role == Role::Searcher && row.health.get_quarantine_cause().is_none() {
+                    self.searcher_loss_time = now;
+                }
                 (row.failure_count, row.quarantine_time) = (row.count_failures_with(cause), now);
             } else if now - row.quarantine_time >= FAILURE_RETENTION {
                 row.failure_count = 0;

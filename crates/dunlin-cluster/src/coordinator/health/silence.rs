@@ -11,6 +11,8 @@
 
 use std::time::Duration;
 
+use dunlin_core::MonotonicTime;
+
 use super::clock::MAX_CONTACT_GAP;
 use super::heartbeats::{GAP_FACTOR, HeartbeatHistory, MAX_STEADY_TIMEOUT, MAX_TIMEOUT};
 use super::{
@@ -22,7 +24,7 @@ use crate::{ClusterState, Role, Zone};
 
 /// A member is suspect after this fraction of its timeout, which is above any recent gap.
 const SUSPICION_FRACTION: f64 = 0.42;
-/// For this long after a failure, the indexers that outlived it get twice the timeout.
+/// For this long after a failure, the members of its role that outlived it get twice the timeout.
 const TAKEOVER_PERIOD: Duration = Duration::from_secs(8);
 /// When this many members outside the failed zone are silent, and over one in this many, congestion is likelier than
 /// failure. Removing them would add updates and snapshots to it, so they get `MAX_TIMEOUT`.
@@ -31,11 +33,14 @@ const MASS_SILENCE_RATIO: usize = 20;
 /// the record: a renewal, its poll, its probes and two attempts at the swap.
 const INDIRECT_CONTACT_LIFETIME: Duration = Duration::from_millis(3_500);
 
+/// Whether the member's last heartbeat came while it may have been loading the data of a peer that was lost at `loss_time`.
+fn is_taking_over(history: &HeartbeatHistory, loss_time: MonotonicTime) -> bool {
+    history.arrival_time > loss_time && history.arrival_time < loss_time + TAKEOVER_PERIOD
+}
+
 impl Observations {
     pub(super) fn compute_min_timeout(&self, history: &HeartbeatHistory) -> Duration {
-        let time = history.arrival_time;
-        let is_taking_over = time > self.takeover_time && time < self.takeover_time + TAKEOVER_PERIOD;
-        Role::Indexer.get_silence_timeout() * (1 + u32::from(is_taking_over))
+        Role::Indexer.get_silence_timeout() * (1 + u32::from(is_taking_over(history, self.takeover_time)))
     }
 
     pub(super) fn compute_indexer_timeout(&self, history: &HeartbeatHistory) -> Duration {
@@ -59,7 +64,8 @@ impl Observations {
             })
         };
         let has_lost_relay = silence > timeout && row.relay.is_some_and(is_relay_faulty);
-        let min_timeout = timeout * (1 + u32::from(has_lost_relay));
+        let min_timeout = timeout
+            * (1 + u32::from(has_lost_relay || is_taking_over(&row.heartbeats, self.searcher_loss_time)));
         let raised_timeout = (2 * row.heartbeats.longest_gap).max(GAP_FACTOR * self.shared_gap);
         silence.div_duration_f64(raised_timeout.clamp(min_timeout, MAX_TIMEOUT))
     }

@@ -243,6 +243,20 @@ fn failed_link_is_confirmed_only_while_most_indexers_are_on_time_or_busy() {
 }
 
 #[test]
+fn loss_of_a_searcher_doubles_the_timeout_of_the_others_for_the_takeover_period() {
+    for (delay_millis, expected_millis) in [(1_000, 4_050), (9_000, 2_050)] {
+        let mut model = Model::create_tier(Role::Searcher, 4, 0.0);
+        model.run_for(200, is_on_time);
+        assert_eq!(model.measure_timeout(1), 2_050);
+        model.run_for(delay_millis, |index, _| index > 0);
+        assert_eq!(model.measure_timeout(2), expected_millis);
+    }
+    let mut model = Model::create_tier(Role::Searcher, 4, 0.0);
+    assert_eq!(model.run_samples(7, 1), 1);
+    assert_eq!(model.measure_timeout(2), 4_050);
+}
+
+#[test]
 fn failover_raises_the_timeout_only_for_indexers_that_outlived_it() {
     let mut model = Model::create_small();
     model.measure_timeout(1);
