@@ -1,8 +1,8 @@
 # Words and long numbers in the identifier filter
 
 A numeric id scanned every row, and a rare word read 25 bytes per row cold ([baseline](scale-baseline.md)). Segment format 5 adds both kinds of key.
-A rare word now reads 2.97, 2.52 and 2.35 bytes per row at 4, 10 and 25 M rows (`scale cold-day`, one run each), against 25.4 at 50 M before. The target of 1 at 100 M was not run.
-Most of the rest is [probably footers](counts-by-minute.md#measurements). The words and numbers of the reference corpus add no stored byte: removing repeated keys saves as much.
+A rare word now reads 2.97, 2.52 and 2.35 bytes per row at 4, 10 and 25 M rows (`scale cold-day`, one run each), against 25.4 at 50 M before. At 100 M it reads 0.40, against a target of 1.
+Most of that is [the fixed cost of its hits](counts-by-minute.md#fixed-costs-and-costs-per-row). The words and numbers of the reference corpus add no stored byte: removing repeated keys saves as much.
 
 | Decision | Reason |
 |---|---|

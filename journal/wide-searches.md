@@ -70,6 +70,16 @@ With 40,000 indexes and 40,000 lines/s, three indexers, three searchers, the sto
 
 No request of the other key failed. At 20 a second about 85% of the wide searches got 429. Low priority costs them time when cores are busy.
 
+The same load at full size, with 0.5.0's release build, while other work kept the machine's load average near 100. One run each.
+
+| Nodes | At 1 a second: p50 of a trace, of errors (ms) | The other key's p99 at 1 and at 20 a second (ms) |
+|---|---|---|
+| 3 indexers and 3 searchers on 8 cores, shared with compilers | All answered: 1,754, 1,737 | 156, 261 |
+| 15 and 15 on all 32 cores, shared with everything | All answered: 1,906, 3,297 | 311, 1,969 |
+
+No request of the other key failed. The first run just kept 99% of its searches within 250 ms, and the second did not.
+In the second the nodes used under a fifth of their cores, and bulks slowed too. That points to the machine, but no run on an idle one confirms it.
+
 ## What failed, and wrong guesses
 
 - **Admission alone** did not isolate. One admitted search still made the owner build every index, and the next advance made them all stale
@@ -96,8 +106,7 @@ No request of the other key failed. At 20 a second about 85% of the wide searche
 
 ## What remains
 
-- Errors by service misses its 50 ms by a factor of 4 to 5. It needs fewer units of work than one per small segment: columns of many small
-  indexes in one in-memory run, with the index as a column.
+- Errors by service and a trace miss their targets: see [combined segments](combined-segments.md).
 - The root, the receiving node and the owners still make a few passes over all indexes, at about 1 µs per index in all. A remote root is
   sent every index's metadata.
 - A number in any field, a prefix, a wildcard or a negation has no tokens to test, so it builds every index that has the searched path.
