@@ -43,7 +43,6 @@ on which equal builds differ by a factor of 1.6. Each row is one run, in order. 
 | And small members first | 158, 93.2 | 5.7 | 48.4, 22.4 |
 | Before | 229, 149 | 4.6 | 45.2, 19.5 |
 | All changes | 117, 74.8 | 8.9 | 53.3, 25.3 |
-MOREROWS
 
 Combining takes 37 to 66% off the searcher's part. **Both targets are still missed**, and these runs show no gain of the two later changes by themselves.
 A run sends one search at a time, so a slow machine lowers the rate, and each search then bears more of the costs that accrue per second.

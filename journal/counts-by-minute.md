@@ -50,12 +50,15 @@ Release builds, `scale cold-day`, one run of 6 or 8 searches each. The bytes per
 
 | Rows | Errors per minute: before, with the first change, with all | Rare word: before, with all |
 |--:|--:|--:|
-| 10 M | 2.23 (one search), 2.18, E10 | 2.91 (one search), W10 |
-| 25 M | 1.58, 1.42, E25 | 1.94, W25 |
+| 10 M | 2.23 (one search), 2.18, 1.13 | 2.91 (one search), 2.53 |
+| 25 M | 1.58, 1.42, 0.177 | 1.94, 0.70 |
 | 100 M | not run, not run, **0.095** | not run, **0.40** |
 
 Both targets are met at their size. Nothing changed for the rare word: its cost was mostly fixed.
-DERIVED
+At 10 M rows the searches' own chunks were only 0.15 and 0.58 bytes per row. The rest is second copies and background reads, which vary: with one build, a rare word at 25 M read 1.02 and 1.85.
+
+Derived from the line through 25 and 100 M rows, errors per minute read 0.07 bytes per further row and a rare word 0.30. That is 0.4 and 1.7 GB for a day of the largest index (5.5 billion rows),
+and 120 and 550 GB for all 900 TB (1.8 trillion). Second copies are half of that, and their budget would end them at such sizes.
 
 ### Ingest
 

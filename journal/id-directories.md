@@ -28,11 +28,28 @@ A look-up of an id read a footer and a filter chunk of every segment in range: 2
 | Also quiet late lines and keys of dates, rebased on the key filters of wide searches | 154, 10.8 | about 149, 10.1 |
 | Segments whose oldest row is an hour old, and no key filters for them | 28, 4.8 | 15, 3.2 |
 
-The slowest look-up in all indexes went from 2,466 to 1,238 ms. In the last run the samples had 98 to 289 GETs in all. The target's sizes, from 60 M rows on, were not run.
+The slowest look-up in all indexes went from 2,466 to 1,238 ms. In the last run the samples had 98 to 289 GETs in all.
 
 - **A wrong guess** was that late lines were the segments left over. A searcher's counters showed 1,000 segments with a recent end and weeks of rows: a small buffer is built into one segment whatever its timestamps.
 - **A number of 12 to 15 digits** is also compared with an undeclared field's dates, as epoch milliseconds. Without keys for dates, such an id could use no directory.
 - **Key filters** of wide searches loaded the small segments that the directories had just ruled out. A look-up of old lines now builds only those of recent segments.
+
+### Larger sizes
+
+Release builds, one run each, with three absent ids of each kind. The figures are per shard, and count every read of the bucket during a sample.
+
+| Rows | Segments | Trace id: GETs, MB | Numeric id | Slowest look-up in all indexes (ms) |
+|--:|--:|--:|--:|--:|
+| 4 M | 258 | 8.7, 0.9 | 10.5, 1.1 | 1,166 |
+| 15 M | 362 | 13.7, 2.8 | 14.1, 2.3 | 1,180 |
+| 60 M | 280 | 45.5, 37.0 | 24.4, 5.6 | 3,443 |
+
+At 60 M rows the trace exceeds the 7.2 MB of 110 reads of 64 KB, and a look-up in one index took up to 2,227 ms, against 2,000.
+The bytes looked like a cost per row. A replay on a bucket of 24 M rows showed that the look-up's own chunks were 0.14 MB per shard, and that 96% of the searcher's reads were its warming:
+small indexes merge old rows with current ones, and a new searcher loads every segment that has a row of the last hour. That was not checked at 60 M. The benchmark now reports a search's own chunks apart.
+
+Derived for 900 TB: a shard's 15 billion keys take about 30 GB, in 15 to 60 directories of 0.5 to 2 GiB and up to 15 smaller ones. A look-up then reads 30 to 75 chunks of 32 KiB per shard,
+and about 7 more for 3.5 false segments. Second copies and the segments in no directory come on top.
 
 ## Costs
 
