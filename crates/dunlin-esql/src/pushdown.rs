@@ -161,11 +161,8 @@ impl FilterTranslator<'_> {
                 .is_none_or(|length| text.len() <= length as usize)
                 .then(|| Literal::from_text(text)),
             Value::Float(_) if *data_type != DataType::Double => None,
-            Value::Integer(integer)
-                if *data_type == DataType::Double && integer.unsigned_abs() >= 1 << 53 =>
-            {
-                None
-            }
+            // The column rounds a stored integer of this magnitude, and a clause does not.
+            _ if *data_type == DataType::Double && value.to_f64()?.abs() >= (1_u64 << 53) as f64 => None,
             _ => Some(Literal {
                 is_string: *data_type == DataType::Ip,
                 ..Literal::from_text(format_value(value))

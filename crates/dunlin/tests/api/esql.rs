@@ -126,6 +126,15 @@ async fn reads_a_long_beyond_64_bits_in_every_plan(client: Client) {
     ] {
         assert_eq!(fetch_rows(&client, &format!("FROM wide | {stages}")).await, expected, "{stages}");
     }
+    for source in [json!({"n": 0.5}), json!({"n": u64::MAX - 1}), json!({"n": (1_u64 << 53) + 1})] {
+        client.fetch_json("POST /rounded/_doc?refresh", source).await;
+    }
+    for condition in ["n == 18446744073709551615", "n >= 18446744073709551615", "n == 9007199254740992.0"] {
+        for start in ["FROM rounded", "FROM rounded | LIMIT 9"] {
+            let query = format!("{start} | WHERE {condition} | STATS COUNT(*)");
+            assert_eq!(fetch_rows(&client, &query).await, json!([[1]]), "{query}");
+        }
+    }
 }
 
 #[tokio::test]
