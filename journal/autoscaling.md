@@ -35,4 +35,5 @@ With 8 indexers, an imitated rolling update raised the shards from 64 to 96 for 
 
 A saturated tier's demand was estimated from refusals only, so a tier whose searches timed out asked for twice its size, three times over. Searchers now also report
 answers over arrivals. On a synthetic sample of 7.5 times the load and no refusals, 200 nodes ask for 1,500, where the old rule gives 400. On a ramp the signal asks for
-the load that has arrived, and predicts nothing. None of this has run against a real scaler.
+the load that has arrived, and predicts nothing.
+[overload-priorities.md](overload-priorities.md) replaces that ratio, and has runs with a scaler.

@@ -32,7 +32,7 @@ One run each, in ms. None failed.
 | 3 s slower | 2, 44 | 3, 8 |
 | Down | 2, 44 | 2, 44 |
 
-The target of 250 ms has not been measured in an outage of 10 minutes, or at peak load.
+In an outage of 10 minutes, with a release build, all 5,870 such searches succeeded: p50 3 ms, p99 47 ms and at most 92 ms. The target of 250 ms has not been measured at peak load.
 
 The simulation sends a fifth of its searches with the option. It checks the permission, and that a stale part is the state at one sequence number: no lower than its age and the
 sent token require, and no higher than the returned token.

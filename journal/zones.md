@@ -52,3 +52,8 @@ Only the last was built and measured. The other figures are estimates from `dunl
   All requests are now created first.
 
 The gains of the single parts were not measured.
+
+## With investigations
+
+The surge's default workload has since gained drill-down steps and wide searches. On three shared cores it had 173 and 201 bytes per line between zones, and `--sparse` had 129. Writes, responses of roots, leaf requests
+and key filters are 190 of the bytes that nodes send per line, and two thirds of those are 127. So 140 leaves that workload almost nothing for fills. Nothing was tried against it.
