@@ -75,3 +75,6 @@ Its hottest function, with 7% of one searcher's samples, looked codes up in a bi
 | The index grew to 32 shards, each with about ten fresh or late segments. | A count over a minute costs 17 ms. A growth by half follows one hot shard. |
 | The runs' indexes do not fit either. | An hour's newest lines still execute over half of the segments. |
 | A look-up probes every segment's filter. | 27 µs for each of 2,700 segments. |
+
+The `--sparse` mix did not gain. With 20 M rows and 4 searcher cores, both clusters at once, it cost 2.84 ms against 2.98 before. With 36 M rows it cost 4.14 and 4.37 ms against 3.67 and 3.13, but there only the older
+build had link-time optimization. 144 M rows were not run again.

@@ -7,14 +7,14 @@ A shard's last hour has about 260 segments. Each spans 75 s, because it also hol
 
 ## Design
 
-A run is up to 12 segments of one index, shard and unit, each of at least 4 MiB and at most 5 minutes. Its rows are numbered together by millisecond, so a time range or a bucket is one range of rows.
+A run is up to 12 segments of one index, shard and unit, each of at least 4 MiB or 32,768 rows and at most 5 minutes. Its rows are numbered together by millisecond, so a time range or a bucket is one range of rows.
 
 - A run has the same indexes as a segment. They give a total and one date histogram, and `common AND NOT rare` is a count less a short list. Hits come from the segments.
 - They are built on the background pool, after 8 searches of a column (4 for words). Until then the members are scanned, and build no index of their own.
 - A cell is one plan's result without hits for a whole run, of any aggregation. It comes from the run's indexes, or from merging the members' cached results.
   Only the tenant with the most bytes loses a cell. `--result-cache-mb=0` turns cells off.
 - Postings and projections omit a value that has over a third of the rows. A sole condition with that value is counted as the complement of the others.
-- Above 85% of their memory, the cache builds no postings or projections and drops the indexes of rows older than an hour. Above 50% it builds none of those.
+- A filling cache drops the indexes of old rows and of members, then projections, then those of the oldest runs ([cost-gates.md](cost-gates.md)).
 
 The seeded test in `crates/dunlin-searcher/tests/search/runs.rs` failed when each of these rules was removed alone:
 
