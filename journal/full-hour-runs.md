@@ -89,3 +89,20 @@ Searches failed in the three periods in which bytes move between caches: the sta
 
 Four searchers shared each link of about 125 MB/s above, so the first 20 needed at least 100 s to load the hour. Two questions remain that one machine cannot answer:
 whether the smaller fills meet the targets if each searcher has its own machine, and whether two zones carry the peak when the third is killed.
+
+### A zone is killed, at 0f535586
+
+One run: 150 machines of 2 cores with one searcher each, and three coordinators. Every third node of each role, with the leader, was killed at 216 s and restarted at 276 s.
+
+| Figure | Target | Measured |
+|---|--:|--:|
+| Wrong answers and lost lines, with 53,784 answers checked | 0 | 0 |
+| Healthy nodes removed | 0 | 0 |
+| From the kill to a new leader; to the 16 shards' new owners | | 0.4; 2.9 to 3.8 s |
+| Failed requests through the other zones | 0 | 22,874 |
+| Failed bulks, all within 40 s of the kill | 0 | 7,450 |
+| Throttled store requests | 0.1% | 2.3% |
+
+Detection and takeover met their limit, but writes did not. The successors loaded the hashes of client ids for 9 to 13 s, and the one that took seven shards, with over 54 M ids, for 35 to 42 s.
+That is [a known issue](bugs/client-ids-delay-failover.md) at five times its size. That indexer got over twice as many shards as each of the others. Searches failed for about 70 s,
+by timeouts and 429s. We did not separate the waits for views from those for the lost caches.

@@ -6,4 +6,4 @@
 | Symptom | Cause | Why it stays |
 |---|---|---|
 | A slop of 150 matches `a b` in `["a", 7, "b"]` | A plain number or boolean adds no position gap | It is in another column, which does not record its position among the strings. |
-| `term` of a single word on formatted dates matches nothing instead of failing | The field might hold words | Every such search would need an inspection. A deletion that negates it already gets 400. |
+| `term` of a single word on formatted dates matches nothing instead of failing | The field might hold words | Such words are stored and must stay searchable. A deletion that negates it already gets 400. |
