@@ -55,5 +55,5 @@ The gains of the single parts were not measured.
 
 ## With investigations
 
-The surge's default workload has since gained drill-down steps and wide searches. On three shared cores it had 173 and 201 bytes per line between zones, and `--sparse` had 129. Writes, responses of roots, leaf requests
+The surge's default workload has since gained drill-down steps and wide searches. On three shared cores it had 173 bytes per line between zones, 201 in a later build, and 234 and 283 in the latest. `--sparse` had 129 and 136. Other jobs loaded those cores, so the rise may be a regression or noise. Writes, responses of roots, leaf requests
 and key filters are 190 of the bytes that nodes send per line, and two thirds of those are 127. So 140 leaves that workload almost nothing for fills. Nothing was tried against it.
