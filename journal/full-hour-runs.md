@@ -100,7 +100,7 @@ One run: 150 machines of 2 cores with one searcher each, and three coordinators.
 | Healthy nodes removed | 0 | 0 |
 | From the kill to a new leader; to the 16 shards' new owners | | 0.4; 2.9 to 3.8 s |
 | Failed requests through the other zones | 0 | 22,874 |
-| Failed bulks, all within 40 s of the kill | 0 | 7,450 |
+| Failed bulks, all within 45 s of the kill | 0 | 7,450 |
 | Throttled store requests | 0.1% | 2.3% |
 
 Detection and takeover met their limit, but writes did not. The successors loaded the hashes of client ids for 9 to 13 s, and the one that took seven shards, with over 54 M ids, for 35 to 42 s.
