@@ -48,6 +48,14 @@ At 60 M rows the trace exceeds the 7.2 MB of 110 reads of 64 KB, and a look-up i
 The bytes looked like a cost per row. A replay on a bucket of 24 M rows showed that the look-up's own chunks were 0.14 MB per shard, and that 96% of the searcher's reads were its warming:
 small indexes merge old rows with current ones, and a new searcher loads every segment that has a row of the last hour. That was not checked at 60 M. The benchmark now reports a search's own chunks apart.
 
+**A billion short lines** (`scale short-lines`: a timestamp and an id that four lines share, 11.7 GB in 1,400 indexes, 518 segments on each of 7 shards).
+Three absent ids, each on a new searcher, took 54 GETs and 0.9 MB of chunks in all, or **7.7 GETs per shard**, and searched no segment. The benchmark itself did not finish, so those were sent by hand:
+
+- One indexer wrote a directory about every 15 s while mostly idle, since it reads uncached segments at the rate of rewrites. The load took 15 minutes, and 3 minutes later a look-up still needed 310 GETs per shard.
+  Six more indexers then took the shards over, and finished in under 2 minutes. A backfill thus gets its directories much later than its rows.
+- The bucket had reached 27 GB with replaced objects, so 4 GB of the oldest segment objects were deleted first. The look-ups read none of them.
+- The store had no latency, and no id with hits was looked up. At 20 M lines the whole benchmark ran: 20 GETs per shard, and 771 ms at most with hits.
+
 Derived for 900 TB: a shard's 15 billion keys take about 30 GB, in 15 to 60 directories of 0.5 to 2 GiB and up to 15 smaller ones. A look-up then reads 30 to 75 chunks of 32 KiB per shard,
 and about 7 more for 3.5 false segments. Second copies and the segments in no directory come on top.
 
