@@ -36,6 +36,10 @@ Each column is one run, within which the engines alternated. The counts of all g
 The first four changes were measured together. The test of one byte in variables was measured by itself, twice and alternately: the address went from 201 and 195 ms to 150 and 147.
 Not interning an output of one variable took `DISSECT` from 55 and 52 ms to 46 and 43.
 
+A later run with link-time optimization gave 1.64, 2.72 and 0.92 for the extractions, so ratios vary by about 15% between runs.
+
+Patterns needed no change. The query of `dunlin patterns` took 1.0 s over 50 M rows on 4 cores that other work shared, at 47 ns of CPU per row. By extrapolation, 100 M rows take 0.6 s on 8 idle cores. That size did not fit the machine's free memory.
+
 ## What failed
 
 Selecting candidates without branches, finding the entries with a byte by a vector scan, and prefetching variables gave 1.03, 0.95 and 1.06 times the rate in three alternating rounds. That is within the noise, so they were dropped.

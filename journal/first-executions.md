@@ -71,6 +71,18 @@ Three changes have no figure of their own:
 - A condition on pods used hashed postings, which compare each candidate, at 70 ns for each row of a busy pod. Columns of up to 8 bytes per row now share the aggregations' index, and a frequent value is scanned.
 - A pass of an aggregation that cannot restart begins on the pool. The I/O thread's share of the largest search fell from 12.0, 11.7 and 12.1% to 10.1, 10.1 and 9.8%.
 
+`scale last-hour --sizes 20000000 --searcher-cores 4` then ran on release builds, alternately. The later build also has that day's changes to caches and warming.
+
+| CPU ns per row | Before | After |
+|---|--:|--:|
+| The first 240 steps, two pairs | 3.93, 3.50 | 3.67, 3.53 |
+| 960 steps, one pair | 2.76 | 2.17 |
+| Their distinct counts; percentiles; counts by a field; by message | 6.12; 5.28; 2.90; 4.65 | 4.36; 3.95; 2.13; 3.65 |
+
+So the first 240 steps gained almost nothing, although their replay had gone from 4.14 to 3.06 before the changes to warming. Numeric ids rose from 0.2 to 2.0 ns, and counts by message from 5.3 to 7.0.
+The ids' excess has the same sum over 960 steps, so it is paid once. The guess is that bytes which warming loaded before the first step are now loaded during the steps. That was not confirmed.
+The speedup of the largest search could not be measured, since other work took most of the cores. In `compare --drill-down`, counts by message went from 1.30 to 2.18 times OpenSearch, in separate runs.
+
 ### What failed
 
 | Attempt | Result |
