@@ -31,7 +31,7 @@ Small members get the memory first: one of 4,096 rows or more is combined only w
 
 ## Measurements
 
-`dunlin-bench scale wide --sizes 4000 --searcher-cores 1`, release builds, 8.3 M rows and 20,000 lines/s. All processes had 3 cores of a machine with a load average of 55 to 115,
+`dunlin-bench scale wide --sizes 4000 --searcher-cores 1`, release builds, 8.3 M rows and 20,000 lines/s. All processes had 3 cores of a machine with a load average of 48 to 115,
 on which equal builds differ by a factor of 1.6. Each row is one run, in order. The oracle accepted every checked answer.
 
 | Build | Errors by service: all nodes, searcher (ms) | Searches a second | Trace: all nodes, searcher (ms) |
@@ -43,10 +43,14 @@ on which equal builds differ by a factor of 1.6. Each row is one run, in order. 
 | And small members first | 158, 93.2 | 5.7 | 48.4, 22.4 |
 | Before | 229, 149 | 4.6 | 45.2, 19.5 |
 | All changes | 117, 74.8 | 8.9 | 53.3, 25.3 |
+| All changes | 108, 69.3 | 9.8 | 47.4, 19.8 |
 
 Combining takes 37 to 66% off the searcher's part. **Both targets are still missed**, and these runs show no gain of the two later changes by themselves.
 A run sends one search at a time, so a slow machine lowers the rate, and each search then bears more of the costs that accrue per second.
 The cost of ingest alone, which is subtracted, rose by 0.08 to 0.19 cores during a run. That is 6 to 41 ms per search.
+
+One run with 40,000 indexes overloaded the 3 cores, and 10 bulks timed out. A trace cost 506 ms, 110 of them on the searcher, at 1.5 a second.
+Errors by service cost 2,981 and 1,235 ms at 0.26 a second, probably too few searches for most segments to be combined. The earlier build was not run at that size.
 
 ## What failed
 
@@ -56,6 +60,6 @@ The cost of ingest alone, which is subtracted, rose by 0.08 to 0.19 cores during
 
 ## What remains
 
-- A search still makes a task for each of about 10,000 segments, and a root sends those to its leaves. The cost follows the segments, at about a tenth of the former rate, and not yet the answer.
+- A search still makes a task for each of about 10,000 segments, and a root sends those to its leaves. The cost follows the segments, and not yet the answer.
 - A path that is new to the tenant is in no combined segment. Its first searches cost as before, and all are built again.
 - A trace's profile is flat. About 27% is the 900 segments with a stored filter, 15% the key filters of new segments, 10% their loads, and 9% the API's passes over all indexes.
