@@ -237,7 +237,11 @@ impl SearcherNode {
             session,
             requirement: *requirement,
             may_use_lease: true,
-            timeout: SHARD_VIEW_TIMEOUT,
+            // After a timeout such a search uses a cached view, so it must first wait through a failover.
+            timeout: match requirement {
+                dunlin_protocol::ViewRequirement::Available => header.remaining_time.mul_f64(0.75),
+                _ => SHARD_VIEW_TIMEOUT,
+            },
         };
         let snapshot =
             match ticket.measure_phase(Phase::View, self.views.acquire_snapshot(snapshot_request)).await {
