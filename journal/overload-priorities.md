@@ -27,6 +27,7 @@ One run each, on eight cores that other jobs also used. A saturated searcher sho
 | For 0.5 s | Release, 100 s | 1.2% | 1.9 s | 7, 12, 8 | 83% |
 | An overload lasts through waits for peers; refusals' CPU time is no demand; [cost gates](cost-gates.md) | Release, 100 s | 4.1% | 0.8 s | 9, 12, 8 | 65% |
 | The same | The same | 43% | 3.9 s | 7, 9, 9 | 25 to 90% |
+| The same. None was refused, and until new nodes joined their p99 was under 0.4 s. | The same | 1.4% | 0.1 s | 6, 9, 6 | 97% |
 
 In the load simulator, two searchers with up to 3,500 searches a second refused nothing, at a p99 under 6 ms.
 

@@ -19,6 +19,7 @@ The rejected options were reasoned about, not measured.
 
 The first version answered as soon as the lease had lapsed, and used the cached view after 1 s. Callers that opted in then got stale answers in every failover, 2 s before a complete one.
 The simulation's rule of progress failed in seven scenarios. It was first relaxed to accept stale answers. With the waits of 3 s and 5 s, seed 0 of every scenario passes the original rule, which is restored.
+A shard's replica kept a view timeout of 1 s, and so used its cached view early, until seed 0 of `paused-in-deletion` showed it.
 The cost is that such a caller waits through a failover, and for a probe while the store takes under 3 s.
 
 ## Measured
