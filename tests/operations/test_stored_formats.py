@@ -35,7 +35,7 @@ RELEASED_FIXTURE_HASHES = {
     "segment-v4.bin": "6f3b67975106ba6131995a0fe1cc12a6f47750345d5aa9e93870f95b115546b4",
     "bucket-v5.zip": "62039b7cb9e9aea3b6bafea66e5d2e1429a214630d93c9218b2a37381537cfb5",
     "bucket-v6.zip": "495039297ba80d338e27dabb66582e1e22203c4d9f0adf41e44800cc8fb383ab",
-    "bucket-v7.zip": "e81ff0ebf002e20f624e51ed74e9b483d5bfca678dc18b2de6ba319d85a15d3d",
+    "bucket-v7.zip": "ca3fe708eaf9b28a5c1a82284fd708d768de9f1d63c4bd9365e1f7c63f93c1f9",
     "segment-v5.bin": "30382248e49ad7366c396d562542a87a7c26371e1efc7c27a797abaf9e4aa6c2",
 }
 
