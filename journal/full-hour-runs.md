@@ -106,3 +106,19 @@ One run: 150 machines of 2 cores with one searcher each, and three coordinators.
 Detection and takeover met their limit, but writes did not. The successors loaded the hashes of client ids for 9 to 13 s, and the one that took seven shards, with over 54 M ids, for 35 to 42 s.
 That is [a known issue](bugs/client-ids-delay-failover.md) at five times its size. That indexer got over twice as many shards as each of the others. Searches failed for about 70 s,
 by timeouts and 429s. We did not separate the waits for views from those for the lost caches.
+
+### No fault, at 70da8fa4
+
+The same machines, one run. [The manual](../docs/performance.md#on-separate-machines) has its figures. The code and the machines both differ from those of 4712cad3, so we cannot say what each gained.
+
+| | 4712cad3, four searchers to a link | 70da8fa4, one |
+|---|--:|--:|
+| Searches of up to 1 h: p99; p50, ms | 5,736; 29.7 | 761; 19.7 |
+| Failed searches; of those, from empty caches | 9,994; 4,795 | 2,164; 1,946 |
+| Failed searches when the busiest services change; in scale-in | 1,757; 916 | 0; 11 |
+| Failed bulks | 61 | 0 |
+| Fill bytes per line | 8,071 | 5,390 |
+| Searcher CPU on the plateau, cores | 86.5 | 49.7 |
+
+The guess that shared links caused the slow start was mostly wrong: with four times the bandwidth, searches from empty caches still failed for 50 s. Quiet windows have a p99 of 200 to 330 ms
+with a third of the cores busy, so neither CPU nor fills alone explain the miss. `curlew` did not run, since `tenth` and `hot-index` miss their targets.
