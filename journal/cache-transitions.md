@@ -31,6 +31,29 @@ The first run's virtual CPUs waited 3,647 s for their host, so it overstates the
 | Fill bytes per line | 4,283 | 1,623 | 1,578 | 1,314 |
 | Peak MB of a normal searcher, of 4,096 | 3,971 | 4,193 | 4,437 | 4,140 |
 
+### Against 0.4.0
+
+Three alternating runs of each at time scale 0.35, with link-time optimization. Virtual CPUs waited at most 25 s. 5491d1e3 also has work on index memory, admission and wide searches. `docs/performance.md` has the other figures.
+
+| | dfd576cd | 5491d1e3 |
+|---|--:|--:|
+| p99, ms | 2,640; 957; 832 | 142; 99; 144 |
+| The window in which the hot services change | 7,211; 618; 6,793 | 71; 52; 65 |
+| Id look-ups; target 200 | 3,065; 1,342; 966 | 330; 273; 350 |
+| Drill-down steps; target 200 | 6,861; 3,702; 2,720 | 222; 143; 320 |
+| Peak MB of a normal searcher | 4,164; 4,033; 4,061 | 3,981; 3,903; 3,963 |
+
+The `--sparse` cluster of `cache-warming.md`, alternately, on a machine with a load average over 50:
+
+| | dfd576cd | 5491d1e3 |
+|---|--:|--:|
+| p99, ms | 18.4; 29.4; 15.6 | 18.4; 28.2; 14.6 |
+| Searcher CPU on the plateau, cores | 0.74; 0.77; 0.69 | 0.79; 0.70; 0.66 |
+| Fill bytes per line, as received | 513; 525; 537 | 706; 799; 735 |
+| Uncompressed | 788; 754; 786 | 895; 998; 916 |
+
+**Not warming small segments did not lower those bytes.** Warmed and moved large segments are now the larger causes, and they travel uncompressed.
+
 ## What failed
 
 | Attempt | Result |
@@ -39,11 +62,11 @@ The first run's virtual CPUs waited 3,647 s for their host, so it overstates the
 | With a disk, choosing the warmed segments by demand alone | Three searchers lack room for the hour, and dropped the aged segments that only the store has. Age now decides what is loaded, and demand what stays in memory. |
 | Starting the kernel's write-back for each file or chunk, to avoid bursts | In a test program on a shared disk, reads had a p90 of 90 and 48 ms, against 61 ms with a burst and 40 ms without writes. Not built. |
 
-Evicted chunks in the disk's queue are no longer shared with the memory tier, so the queue is now at most 64 MiB. It was 128 MiB in the last run above.
+Evicted chunks in the disk's queue are no longer shared with the memory tier, so the queue is now at most 64 MiB. It was 128 MiB in the full-length runs.
 
 ## What remains
 
-The last run had 1,508 searches over 90 ms from the ramp on, and the target allows about 1,240 over 100 ms.
+The last full-length run had 1,508 searches over 90 ms from the ramp on, and the target allows about 1,240 over 100 ms.
 
 | Searches | Cause |
 |--:|---|
