@@ -88,3 +88,16 @@ took over 0.88 s by its own log. The 200 original searchers had a p50 of 24-25 M
 during the four batches of joins, in which no member was removed. The last 900 were ready after a p50 of 2.04 s and at most 3.10 s. After
 the leader was killed, all followed the standby in 3.93 s, and the member count then fell by one, as expected for the killed leader. Scale-in to 200 took 0.42 s.
 The last joins are slower than the 1.35 s in `membership.md`.
+
+## Two runs of 0.5.0
+
+| | c5652622, beside compilers and tests | 878f116b, beside little else |
+|---|--:|--:|
+| Surge, searches up to 1 h: p99; worst window, ms | 432; 2,296 | 49; 96 |
+| Failed searches, wrong answers or lost lines | 0 | 0 |
+| Searchers removed for silence in scale-in | 2 | 0 |
+| Store reads per byte that was read | 2.30 | 1.67 |
+| All 1,300 are ready, s | 2.3 | 2.2 |
+| Idle searcher, resident MB, p50 | 31 | 32 |
+
+The p99 is four to five times that of 32a3765, on another kind of machine. We did not find out whether the code or the machine is the cause.
