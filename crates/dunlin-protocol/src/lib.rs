@@ -21,7 +21,7 @@ pub use set_view::*;
 pub use view::*;
 pub use write::*;
 
-pub const PROTOCOL_VERSION: u16 = 8;
+pub const PROTOCOL_VERSION: u16 = 9;
 
 /// A request type and its response type.
 pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
