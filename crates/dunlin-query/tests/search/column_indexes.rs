@@ -198,6 +198,26 @@ fn word_in_any_field_reads_no_column_once_letter_pairs_are_built() {
 }
 
 #[test]
+fn letter_pairs_keep_their_columns_beside_stored_timestamp_text() {
+    let mapping = Mapping::default();
+    for timestamp in [json!("2026/03/29 00:00:00"), json!(1_774_742_400.5), json!(1_774_742_400)] {
+        let source =
+            json!({"@timestamp": timestamp, "level": "error", "message": "refused", "service": "api"});
+        let document = Document::new(START_TIME, 0, 1, &source);
+        let segments = [Segment::build(1, &mapping, vec![&document], GroupLimits::default())];
+        for word in ["error", "refused", "api"] {
+            let request = SearchRequest {
+                query: create_phrase("*", Literal::from_text(word)),
+                ..SearchRequest::default()
+            };
+            let result =
+                run_search(&request, &mapping, &segments, &mut Access::Indexed { builds_eagerly: true });
+            assert_eq!(result.unwrap().total.unwrap().value, 1, "{word} beside {timestamp}");
+        }
+    }
+}
+
+#[test]
 fn aggregations_on_shared_dictionaries_agree_with_the_plain_scan() {
     let (random, mapping) = (&mut Rng::with_seed(4), Mapping::default());
     let documents: Vec<_> = (1..=30_000).map(|sequence| generate_document(random, sequence)).collect();

@@ -50,20 +50,24 @@ fn add_pairs(text: &[u8], pairs: &mut PairSet) {
 
 impl LetterPairs {
     pub(super) fn build(segment: &SegmentReader, chunks: &dyn ChunkSource) -> ReadResult<Option<Self>> {
-        let column_count = segment.list_columns().take(MAX_COLUMN_COUNT + 1).count();
-        if column_count > MAX_COLUMN_COUNT {
-            return Ok(None);
-        }
-        let mut sets = vec![PairSet::default(); column_count];
-        for (column, pairs) in segment.list_columns().zip(&mut sets) {
+        let mut sets = Vec::new();
+        for column in segment.list_columns() {
+            let column_index = column.id.0 as usize;
+            if column_index >= MAX_COLUMN_COUNT {
+                return Ok(None);
+            }
+            // The ids of the listed columns ascend with gaps. An unlisted column excludes no token.
+            sets.resize(column_index, [u32::MAX; LETTER_COUNT]);
+            let mut pairs = PairSet::default();
             for index in (0..segment.get_group_count()).filter(|_| column.value_type == ValueType::String) {
                 let strings = segment.get_group(index, chunks).read_strings_without_variables(column.id)?;
                 match strings.as_ref().map(|strings| strings.get_word_text()) {
-                    Some(Some(text)) => check_step(text.len()).map(|()| add_pairs(text, pairs))?,
+                    Some(Some(text)) => check_step(text.len()).map(|()| add_pairs(text, &mut pairs))?,
                     Some(None) => pairs.fill(u32::MAX),
                     None => {}
                 }
             }
+            sets.push(pairs);
         }
         Ok(Some(Self(sets)))
     }
