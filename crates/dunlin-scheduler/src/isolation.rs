@@ -13,9 +13,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
-use dunlin_core::{
-    CpuPriority, Environment, ErrorKind, HashMap, MonotonicTime, RequestLimits, Result, format_error,
-};
+use dunlin_core::{Environment, ErrorKind, HashMap, MonotonicTime, RequestLimits, Result, format_error};
 use dunlin_query::{Aggregation, AggregationKind, RequestKind, SearchRequest};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -148,7 +146,7 @@ impl Isolation {
         self.heavy_search_count.inc();
         ticket.set_class(SearchClass::Heavy);
         let _guard = CancellationGuard(&ticket.limits);
-        poll_in_background(&self.environment, ticket.get_tenant(), search).await?
+        poll_in_background(ticket, search).await?
     }
 }
 
@@ -170,17 +168,16 @@ impl Wake for WakeSignal {
     }
 }
 
-/// Each poll of `future` is one job of the background pool.
+/// Each poll of `future` is one job of the background pool. `ticket` is heavy.
 async fn poll_in_background<T: Send + 'static>(
-    environment: &Environment,
-    tenant: u64,
+    ticket: &Ticket,
     mut future: BoxFuture<'static, T>,
 ) -> Result<T> {
     let signal = Arc::new(WakeSignal::default());
     loop {
         let waker = Waker::from(signal.clone());
         let poll_once = move || (future.poll_unpin(&mut Context::from_waker(&waker)), future);
-        match environment.run_tenant_job(CpuPriority::Background, tenant, poll_once).await? {
+        match ticket.run_pool_job(poll_once).await? {
             (Poll::Ready(output), _) => return Ok(output),
             (Poll::Pending, pending_future) => future = pending_future,
         }

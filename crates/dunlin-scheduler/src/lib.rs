@@ -3,10 +3,12 @@
 
 mod isolation;
 mod overload;
+mod phases;
 mod priority_gate;
 mod scheduler;
 
 pub use isolation::*;
 pub use overload::*;
+pub use phases::*;
 pub use priority_gate::*;
 pub use scheduler::*;

@@ -17,13 +17,16 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dunlin_core::limits::MAX_SEARCH_DURATION;
-use dunlin_core::{CpuPriority, Environment, HashMap, MonotonicTime, RequestLimits, Result, format_error};
+use dunlin_core::{
+    CpuPriority, Environment, HashMap, MonotonicTime, NodeId, RequestLimits, Result, format_error,
+};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use self::store_waiters::StoreWaiters;
 use self::work_in_progress::{MIN_LONG_COST, WorkClass, WorkInProgress};
-use crate::{ByPriority, OverloadDetector, PriorityOrder, SearchPriority};
+use crate::phases::PHASE_COUNT;
+use crate::{ByPriority, LeafCalls, LeafTimes, OverloadDetector, Phase, PriorityOrder, SearchPriority};
 
 #[derive(Clone, Debug)]
 pub struct SchedulerConfig {
@@ -108,20 +111,6 @@ pub enum Lane {
     Pool,
     /// Takes the place of both for a heavy search.
     Heavy,
-}
-
-/// What a search spends time on. Concurrent parts of one search add up.
-#[derive(Clone, Copy)]
-pub enum Phase {
-    View,
-    Queue,
-    Load,
-    Cpu,
-    /// Waiting for other searchers to search their segments.
-    Leaves,
-    Fetch,
-    /// The CPU time that finished leaves reported.
-    LeafCpu,
 }
 
 /// The priority, the deadline and a unique number.
@@ -250,7 +239,8 @@ pub struct Ticket {
     /// For a search that allows partial results: a bit for each data prefix of the store that it no longer waits for.
     pub failed_prefixes: Option<AtomicU64>,
     /// Nanoseconds by `Phase`.
-    phase_times: [AtomicU64; 7],
+    phase_times: [AtomicU64; PHASE_COUNT],
+    leaf_calls: Mutex<LeafCalls>,
 }
 
 /// The right to use one core. The time for which it is held is charged to its ticket.
@@ -515,6 +505,7 @@ impl Scheduler {
             arrival_time: now,
             failed_prefixes: None,
             phase_times: Default::default(),
+            leaf_calls: Mutex::default(),
         })
     }
 
@@ -560,6 +551,15 @@ impl Drop for BlockedPhase<'_> {
         if self.0.blocked_phase_count.fetch_sub(1, Ordering::Relaxed) == 1 {
             self.0.scheduler.blocked_count.fetch_sub(1, Ordering::Relaxed);
         }
+    }
+}
+
+/// Records a phase that started at this time, also if it is cancelled.
+struct PhaseTimer<'a>(&'a Ticket, Phase, MonotonicTime);
+
+impl Drop for PhaseTimer<'_> {
+    fn drop(&mut self) {
+        self.0.add_phase_time(self.1, self.0.scheduler.environment.get_monotonic_time() - self.2);
     }
 }
 
@@ -705,24 +705,46 @@ impl Ticket {
         }
     }
 
-    fn add_phase_time(&self, phase: Phase, duration: Duration) {
+    pub fn record_leaf_call(&self, node: Option<NodeId>, times: LeafTimes) {
+        let calls = &mut *self.leaf_calls.lock();
+        calls.count += 1;
+        if times.get_total_time() >= calls.slowest_times.get_total_time() {
+            (calls.slowest_node, calls.slowest_times) = (node, times);
+        }
+    }
+
+    pub fn get_leaf_calls(&self) -> LeafCalls {
+        *self.leaf_calls.lock()
+    }
+
+    /// What a leaf reports to its caller.
+    pub fn create_leaf_times(&self) -> LeafTimes {
+        let total_time = self.scheduler.environment.get_monotonic_time() - self.arrival_time;
+        let own_times =
+            self.phase_times.each_ref().map(|nanos| Duration::from_nanos(nanos.load(Ordering::Relaxed)));
+        self.get_leaf_calls().slowest_times.add_caller_times(total_time, own_times)
+    }
+
+    pub fn add_phase_time(&self, phase: Phase, duration: Duration) {
         self.phase_times[phase as usize].fetch_add(duration.as_nanos() as u64, Ordering::Relaxed);
     }
 
     pub async fn measure_phase<T>(&self, phase: Phase, future: impl Future<Output = T>) -> T {
-        let environment = &self.scheduler.environment;
-        let start_time = environment.get_monotonic_time();
+        let _timer = PhaseTimer(self, phase, self.scheduler.environment.get_monotonic_time());
         let _guard = (!matches!(phase, Phase::Queue)).then(|| BlockedPhase::start(self));
-        let output = future.await;
-        self.add_phase_time(phase, environment.get_monotonic_time() - start_time);
-        output
+        future.await
     }
 
     pub async fn run_pool_job<T: Send + 'static>(
         &self,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
-        self.scheduler.environment.run_tenant_job(self.get_class().get_cpu_priority(), self.tenant, job).await
+        let (environment, scheduler) = (&self.scheduler.environment, self.scheduler.clone());
+        let (priority, submit_time) = (self.get_class().get_cpu_priority(), environment.get_monotonic_time());
+        let timed_job = move || (scheduler.environment.get_monotonic_time(), job());
+        let (start_time, output) = environment.run_tenant_job(priority, self.tenant, timed_job).await?;
+        self.add_phase_time(Phase::PoolQueue, start_time - submit_time);
+        Ok(output)
     }
 
     /// Whether fewer slots than cores are taken. An ordinary search ignores the heavy lane, whose threads it preempts.

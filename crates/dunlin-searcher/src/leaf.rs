@@ -414,7 +414,7 @@ impl<'a> Execution<'a> {
         task_indexes: &[usize],
         response: Result<LeafResponse>,
     ) -> Result<Option<PartialResult>> {
-        let LeafResponse { result, failures, cpu_time, read_counts } = match response {
+        let LeafResponse { result, failures, cpu_time, read_counts, .. } = match response {
             Ok(response) => response,
             Err(error) => {
                 task_indexes
@@ -591,6 +591,7 @@ impl SearcherNode {
             Ok(LeafResponse {
                 cpu_time: ticket.get_total_cpu_time(),
                 read_counts,
+                times: ticket.create_leaf_times(),
                 ..execution.into_response()
             })
         };

@@ -35,6 +35,7 @@ mod holder_lookup;
 mod index_clauses;
 mod key_filters;
 mod leaf;
+mod leaf_calls;
 mod load_meter;
 mod messages;
 mod metrics;

@@ -10,7 +10,7 @@ use dunlin_core::{
 };
 use dunlin_protocol::{IndexMetadata, SegmentEntry, ViewRequirement, declare_rpc};
 use dunlin_query::{PartialResult, Query, SearchRequest};
-use dunlin_scheduler::{SearchClass, SearchPriority};
+use dunlin_scheduler::{LeafTimes, SearchClass, SearchPriority};
 use dunlin_schema::{FieldKinds, FirstValues};
 use dunlin_views::Resolved;
 use serde::{Deserialize, Serialize};
@@ -107,6 +107,7 @@ pub(crate) struct LeafResponse {
     pub failures: Vec<(u32, Error)>,
     pub cpu_time: Duration,
     pub read_counts: ReadCounts,
+    pub times: LeafTimes,
 }
 
 declare_rpc!(303, LeafRequest => Reply<LeafResponse>);
@@ -142,6 +143,7 @@ pub(crate) struct ShardSearchResponse {
     pub cpu_time: Duration,
     /// Likewise.
     pub read_counts: ReadCounts,
+    pub times: LeafTimes,
 }
 
 declare_rpc!(321, ShardSearchRequest => Reply<ShardSearchResponse>);

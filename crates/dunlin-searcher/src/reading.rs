@@ -415,11 +415,8 @@ impl SegmentReads {
             0 => (ticket.limits.get_remaining_time() / 2).clamp(MIN_STALL_TIMEOUT, MAX_STALL_TIMEOUT),
             _ => MIN_STALL_TIMEOUT,
         });
-        let mut results = self
-            .loader
-            .load_chunks_until_stall(&reads, cause, ticket.search_id, stall_timeout)
-            .await
-            .into_iter();
+        let mut results =
+            self.loader.load_chunks_until_stall(&reads, cause, Some(ticket), stall_timeout).await.into_iter();
         for job in jobs {
             for (chunk, result) in std::mem::take(&mut job.missing).into_iter().zip(&mut results) {
                 match result {

@@ -37,7 +37,6 @@ use crate::leaf::{Execution, create_step_options, is_segment_failure};
 use crate::load_meter::RequestCost;
 use crate::messages::{LeafRequest, RootRequest, RootResponse, RootTarget, SegmentTask};
 use crate::node::SearcherNode;
-use crate::peers::AttemptError;
 use crate::placement::Placement;
 use crate::prefetch::prefetch_announced_segments;
 use crate::reading::record_store_failure;
@@ -518,9 +517,8 @@ async fn run_leaf(
     if let Some(result) = cache_entry.and_then(|(results, key)| results.get(&key)) {
         return execution.merge_cached_result(&result);
     }
-    let attempt = |member| node.call_or_serve(member, &request, node.run_leaf_request(&request));
-    let response =
-        node.peers.run_hedged(candidates, *hedging, attempt).await.map_err(AttemptError::into_error);
+    let serve = || node.run_leaf_request(&request);
+    let response = node.call_leaf(execution.ticket, (candidates, *hedging), &request, serve).await;
     if let Some((result, (results, key))) =
         execution.merge_leaf_response(&sent_indexes, response)?.zip(cache_entry)
     {

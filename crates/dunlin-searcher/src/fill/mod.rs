@@ -19,6 +19,7 @@ use bytes::Bytes;
 use dunlin_cache::ByteCache;
 use dunlin_core::{ChunkRange, HashMap, MonotonicTime, Result, SegmentId, format_error};
 use dunlin_protocol::{SegmentLocation, declare_rpc};
+use dunlin_scheduler::{Phase, Ticket};
 use dunlin_segment::verify_chunk;
 use dunlin_store::Store;
 use dunlin_store::layout::format_data_key;
@@ -104,11 +105,14 @@ async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) -> Result<T> 
 
 type LoadKey = (SegmentId, ChunkRange, u32, StoreAccess);
 
+/// A chunk, and the phase that names its source.
+type LoadedChunk = (Bytes, Phase);
+
 struct RunningLoad {
     /// `Ticket::search_id` of the search that started it, or 0.
     search_id: u64,
     /// One for each waiting search, which admission bounds.
-    senders: Vec<oneshot::Sender<Result<Bytes>>>,
+    senders: Vec<oneshot::Sender<Result<LoadedChunk>>>,
 }
 
 /// The load that `read` starts or joins. A node that is not below the level of `read` skips its parent.
@@ -251,7 +255,7 @@ impl ChunkLoader {
         reads: &[ChunkRead],
         cause: FillCause,
     ) -> Vec<Result<Bytes>> {
-        self.load_chunks_until_stall(reads, cause, 0, None).await
+        self.load_chunks_until_stall(reads, cause, None, None).await
     }
 
     pub(crate) async fn serve_fill_request(self: &Arc<Self>, request: &FillRequest) -> Vec<Result<Bytes>> {
@@ -287,10 +291,10 @@ impl ChunkLoader {
         self: &Arc<Self>,
         reads: &[ChunkRead],
         cause: FillCause,
-        search_id: u64,
+        ticket: Option<&Ticket>,
         stall_timeout: Option<Duration>,
     ) -> Vec<Result<Bytes>> {
-        let mut tree = self.create_tree();
+        let (mut tree, search_id) = (self.create_tree(), ticket.map_or(0, |ticket| ticket.search_id));
         let mut new_loads = BTreeMap::<_, Vec<_>>::new();
         let mut waits = Vec::with_capacity(reads.len());
         for read in reads {
@@ -319,10 +323,18 @@ impl ChunkLoader {
             self.peers.environment.spawn_task(self.clone().run_loads(loads));
         }
         let (mut results, mut has_stalled) = (Vec::with_capacity(waits.len()), false);
+        let mut wait_start_time = self.peers.environment.get_monotonic_time();
+        let mut record_wait = |(bytes, phase): LoadedChunk| {
+            if let Some(ticket) = ticket {
+                let now = self.peers.environment.get_monotonic_time();
+                ticket.add_phase_time(phase, now - std::mem::replace(&mut wait_start_time, now));
+            }
+            bytes
+        };
         for (wait, ChunkRead { source, .. }) in waits.into_iter().zip(reads) {
             results.push(match (wait, stall_timeout.filter(|_| source.location != SegmentLocation::Fresh)) {
                 (Either::Left(bytes), _) => Ok(bytes),
-                (Either::Right(receiver), None) => receive_result(receiver).await,
+                (Either::Right(receiver), None) => receive_result(receiver).await.map(&mut record_wait),
                 (Either::Right(mut receiver), Some(timeout)) => {
                     let result = match has_stalled {
                         true => receiver.try_recv().ok(),
@@ -332,12 +344,14 @@ impl ChunkLoader {
                     };
                     has_stalled |= result.is_none();
                     let segment = source.segment;
-                    result.unwrap_or_else(|| {
-                        Err(format_error!(
-                            Unavailable,
-                            "the store sent nothing of segment {segment} for {timeout:.1?}"
-                        ))
-                    })
+                    result
+                        .unwrap_or_else(|| {
+                            Err(format_error!(
+                                Unavailable,
+                                "the store sent nothing of segment {segment} for {timeout:.1?}"
+                            ))
+                        })
+                        .map(&mut record_wait)
                 }
             });
         }
@@ -354,7 +368,7 @@ impl ChunkLoader {
             .inspect_err(|_| _ = self.metrics.corrupt_count.inc())
     }
 
-    fn complete_load(&self, load: &ChunkRead, result: Result<Bytes>) {
+    fn complete_load(&self, load: &ChunkRead, result: Result<LoadedChunk>) {
         let senders = self.loads.lock().remove(&load.get_load_key()).map(|load| load.senders);
         senders.into_iter().flatten().for_each(|sender| drop(sender.send(result.clone())));
     }
@@ -370,8 +384,8 @@ impl ChunkLoader {
         }
     }
 
-    /// Completes `load` if `bytes` are its chunk.
-    fn accept_bytes(&self, load: &ChunkRead, bytes: Bytes) -> Result<()> {
+    /// Completes `load` if `bytes` are its chunk. `phase` names their source.
+    fn accept_bytes(&self, load: &ChunkRead, bytes: Bytes, phase: Phase) -> Result<()> {
         self.verify_bytes(load, &bytes)?;
         self.metrics.transferred_bytes.inc_by(bytes.len() as u64);
         let bytes = self.insert_in_cache(load, bytes);
@@ -380,7 +394,7 @@ impl ChunkLoader {
         if load.source.is_recent && load.store_access != StoreAccess::Preferred {
             self.cache.get_from_memory(load.source.segment, load.chunk);
         }
-        self.complete_load(load, Ok(bytes));
+        self.complete_load(load, Ok((bytes, phase)));
         Ok(())
     }
 
@@ -393,7 +407,7 @@ impl ChunkLoader {
         };
         let load_from_disk = async |load: ChunkRead| {
             let Some(bytes) = self.read_from_disk(&load).await else { return Some(load) };
-            self.complete_load(&load, Ok(self.insert_in_cache(&load, bytes)));
+            self.complete_load(&load, Ok((self.insert_in_cache(&load, bytes), Phase::DiskLoad)));
             None
         };
         let (disk_loads, remote_loads): (Vec<_>, Vec<_>) =

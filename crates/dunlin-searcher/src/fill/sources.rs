@@ -11,6 +11,7 @@ use std::time::Duration;
 use dunlin_cluster::Member;
 use dunlin_core::{Error, ErrorKind, HashSet, format_error};
 use dunlin_protocol::ReadChunksRequest;
+use dunlin_scheduler::Phase;
 use futures::future::{BoxFuture, Either, join_all, select};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -213,9 +214,9 @@ impl ChunkLoader {
             self.metrics.peer_bytes.inc_by(response.received_bytes);
             let mut results = response.value.into_iter();
             remaining.retain(|load| {
-                results
-                    .next()
-                    .is_none_or(|result| result.and_then(|bytes| self.accept_bytes(load, bytes)).is_err())
+                results.next().is_none_or(|result| {
+                    result.and_then(|bytes| self.accept_bytes(load, bytes, Phase::PeerLoad)).is_err()
+                })
             });
         }
         remaining
@@ -235,7 +236,7 @@ impl ChunkLoader {
         self.metrics.peer_bytes.inc_by(results.received_bytes);
         let mut failed = Vec::new();
         for (load, result) in batch.iter().zip(results.value) {
-            match result.map(|bytes| self.accept_bytes(load, bytes)) {
+            match result.map(|bytes| self.accept_bytes(load, bytes, Phase::PeerLoad)) {
                 Ok(Ok(())) => {}
                 Ok(Err(error)) => failed.push((*load, error)),
                 // The parent alone may be partitioned from the owner or the store.
@@ -271,7 +272,7 @@ impl ChunkLoader {
         let mut remaining = batch.to_vec();
         remaining.retain(|load| {
             let bytes = chunks.next().flatten();
-            bytes.is_none_or(|bytes| self.accept_bytes(load, bytes).is_err())
+            bytes.is_none_or(|bytes| self.accept_bytes(load, bytes, Phase::OwnerLoad).is_err())
         });
         fail_loads(&remaining, "its owner no longer has it")
     }

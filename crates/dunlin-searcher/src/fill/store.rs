@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use dunlin_core::{ErrorKind, format_error};
 use dunlin_protocol::{ObjectId, SegmentLocation};
+use dunlin_scheduler::Phase;
 use dunlin_store::layout::format_data_key;
 use dunlin_store::{ReadOptions, ReadPriority};
 use futures::future::join_all;
@@ -132,7 +133,7 @@ impl ChunkLoader {
             let accepted = range.clone().and_then(|bytes| {
                 let bytes = bytes.slice((chunk.offset - start) as usize..(chunk.get_end() - start) as usize);
                 self.metrics.store_bytes.inc_by(bytes.len() as u64);
-                self.accept_bytes(&chunk.load, bytes)
+                self.accept_bytes(&chunk.load, bytes, Phase::StoreLoad)
                     .map_err(|error| error.add_context(format_args!("object [{key}] is corrupt")))
             });
             accepted.err().map(|error| (chunk.load, error))

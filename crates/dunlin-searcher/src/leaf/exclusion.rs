@@ -103,9 +103,8 @@ impl Execution<'_> {
         let stall_timeout =
             Some((self.ticket.limits.get_remaining_time() / 3).min(crate::reading::MAX_STALL_TIMEOUT));
         let loader = &self.node.reads.loader;
-        let chunks = loader
-            .load_chunks_until_stall(&reads, FillCause::Search, self.ticket.search_id, stall_timeout)
-            .await;
+        let chunks =
+            loader.load_chunks_until_stall(&reads, FillCause::Search, Some(self.ticket), stall_timeout).await;
         let is_damaged = |result: &Result<Bytes>| {
             result
                 .as_ref()

@@ -19,7 +19,7 @@ use futures::future::{BoxFuture, try_join_all};
 use super::{Execution, estimate_row_count};
 use crate::fill::FillCause;
 use crate::messages::SegmentTask;
-use crate::peers::{AttemptError, Hedging};
+use crate::peers::Hedging;
 use crate::reading::SegmentJob;
 use crate::topology::Topology;
 
@@ -211,9 +211,10 @@ impl Execution<'_> {
         node.metrics.offloaded_segments.inc_by(task_indexes.len() as u64);
         let (candidates, send_time) =
             ([home, node.local_member.clone()], node.environment.get_monotonic_time());
-        let attempt = |member| node.call_or_serve(member, &home_request, node.run_leaf_request(&request));
-        let response = node.peers.run_hedged(&candidates, Hedging::IfLate, attempt).await;
+        let serve = || node.run_leaf_request(&request);
+        let response =
+            node.call_leaf(self.ticket, (&candidates, Hedging::IfLate), &home_request, serve).await;
         node.peers.probe_if_silent(&candidates[0], send_time);
-        self.merge_leaf_response(&task_indexes, response.map_err(AttemptError::into_error)).map(drop)
+        self.merge_leaf_response(&task_indexes, response).map(drop)
     }
 }

@@ -22,7 +22,6 @@ use crate::leaf::Execution;
 use crate::load_meter::RequestCost;
 use crate::messages::{ShardSearchRequest, ShardSearchResponse};
 use crate::node::SearcherNode;
-use crate::peers::AttemptError;
 use crate::prefetch::prefetch_announced_segments;
 use crate::routing::compute_time_range;
 use crate::shard_kinds::{ShardKinds, hash_first_values};
@@ -117,11 +116,8 @@ impl RootSearch<'_> {
                 Box::pin(node.search_shard(&call, ticket)).await?
             } else {
                 let group = node.create_group(&placement, unit, &preference);
-                let attempt = |member| node.call_or_serve(member, &call, node.run_shard_search(&call));
-                node.peers
-                    .run_hedged(&group.candidates, group.hedging, attempt)
-                    .await
-                    .map_err(AttemptError::into_error)?
+                let serve = || node.run_shard_search(&call);
+                node.call_leaf(ticket, (&group.candidates, group.hedging), &call, serve).await?
             };
             *ticket.limits.read_counts.lock() += response.read_counts;
             merged.merge_result(&response.result, response.cpu_time)?;
@@ -208,6 +204,7 @@ impl SearcherNode {
         let response = response.map(|response| ShardSearchResponse {
             cpu_time: ticket.get_total_cpu_time(),
             read_counts: *ticket.limits.read_counts.lock(),
+            times: ticket.create_leaf_times(),
             ..response
         });
         // The root finds the same error on its own views, and handles it there.
@@ -284,6 +281,7 @@ impl SearcherNode {
                 hit_segments,
                 cpu_time: Duration::ZERO,
                 read_counts: Default::default(),
+                times: Default::default(),
             })
         };
         self.run_with_deadline(header, serve).await

@@ -8,6 +8,7 @@ mod faults;
 mod offloading;
 mod owner;
 mod owner_fetches;
+mod phases;
 mod placement;
 mod points_in_time;
 mod progress;
