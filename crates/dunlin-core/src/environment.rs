@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::clock_monitor::ClockMonitor;
 use crate::job_cancellation::CallerScope;
+use crate::request_identity::{RequestIdentity, call_with_identity, get_request_identity};
 use crate::timeout::{Timeout, Timer};
 use crate::tokio_host::TokioHost;
 use crate::{DailyUsage, Day, MemoryBudget, MonotonicTime, Result, Timestamp, UsageDelta, format_error};
@@ -73,11 +74,11 @@ async fn await_job<T: Send + 'static>(
 ) -> Result<T> {
     let (sender, receiver) = oneshot::channel();
     let caller = Arc::new(());
-    let weak_caller = Arc::downgrade(&caller);
+    let (weak_caller, identity) = (Arc::downgrade(&caller), get_request_identity());
     submit_job(Box::new(move || {
         if !sender.is_closed() {
             let _scope = CallerScope::enter(weak_caller);
-            let _ = sender.send(job());
+            let _ = sender.send(call_with_identity(identity, job));
         }
     }));
     receiver.await.map_err(|_| format_error!(Internal, "a job on the CPU pool panicked"))
@@ -104,6 +105,10 @@ impl Environment {
 
     pub fn get_memory_budget(&self) -> &Arc<MemoryBudget> {
         &self.memory_budget
+    }
+
+    pub fn create_request_identity(&self, tenant: u64) -> RequestIdentity {
+        RequestIdentity { tenant, request_id: self.generate_random_u64() }
     }
 
     /// `wall_time` is what a peer's wall clock read when it sent a message.

@@ -378,7 +378,8 @@ pub(crate) async fn serve_multi_search(request: &Request<'_>) -> Result<Reply> {
         let metadata = ResponseMetadata { has_status: true, ..ResponseMetadata::default() };
         request.create_search_reply(search, response, None, metadata).await
     };
-    let mut results = stream::iter(items).map(run_item).buffered(concurrency);
+    let mut results =
+        stream::iter(items).map(|item| request.run_as_request(run_item(item))).buffered(concurrency);
     let (mut body, memory) = (br#"{"responses":["#.to_vec(), request.reserve_memory(0)?);
     while let Some(result) = results.next().await {
         JsonWriter { output: &mut body }.write_separator();

@@ -234,7 +234,7 @@ impl Api {
             write_policy,
             start_time,
         };
-        let result = run_handler(endpoint.handler, &request).await;
+        let result = request.run_as_request(run_handler(endpoint.handler, &request)).await;
         record_outcome(result.as_ref().err());
         // A read may have waited, and seen later writes. A change that was applied must report that.
         let result = match result {

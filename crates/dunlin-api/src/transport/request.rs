@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use dunlin_catalog::{CatalogClient, ResolveOptions};
-use dunlin_core::{MemoryReservation, Result, Timestamp, format_error};
+use dunlin_core::{MemoryReservation, Result, Timestamp, format_error, run_with_identity};
 use dunlin_dsl::json::{Json, Node, ObjectReader, trim_body};
 use dunlin_dsl::{Parameters, find_parameter, is_search_parameter, parse_duration, read_flag, split_list};
 use http::request::Parts;
@@ -101,6 +101,11 @@ impl Request<'_> {
 
     pub fn get_tenant(&self) -> u64 {
         self.principal.get_tenant()
+    }
+
+    /// The reservations of `work` count together, on every node, when they decide between 400 and 429.
+    pub fn run_as_request<F: Future>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
+        run_with_identity(Some(self.api.environment.create_request_identity(self.get_tenant())), work)
     }
 
     pub fn reserve_memory(&self, byte_count: usize) -> Result<MemoryReservation> {

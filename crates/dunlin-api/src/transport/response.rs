@@ -150,7 +150,9 @@ impl Reply {
     /// With `closes_connection`, the client is told to reconnect, so that it reaches another node.
     pub(super) fn into_response(self, closes_connection: bool) -> http::Response<Bytes> {
         let body = match self.memory {
-            Some(memory) => Bytes::from_owner(ReservedBody { bytes: self.body, _memory: memory }),
+            Some(memory) => {
+                Bytes::from_owner(ReservedBody { bytes: self.body, _memory: memory.detach_from_request() })
+            }
             None => self.body.into(),
         };
         let mut response = http::Response::new(body);

@@ -111,7 +111,10 @@ impl PipelinedWrite {
                 targets,
                 ..Round::default()
             };
-            let round = round.run_pipelines(request, &mut self.memory).await?;
+            // One reservation covers all rounds, so that their total is bounded.
+            let memory = self.memory.pop().map_or_else(|| request.reserve_memory(0), Ok)?;
+            let round = round.run_pipelines(request, &memory).await?;
+            self.memory.push(memory);
             let (mut routed_indexes, mut items) = (Vec::new(), Vec::with_capacity(round.items.len()));
             for (item_index, StagedItem { item, step, error, .. }) in
                 item_indexes.into_iter().zip(round.items)
@@ -162,11 +165,7 @@ struct Round {
 }
 
 impl Round {
-    async fn run_pipelines(
-        mut self,
-        request: &Request<'_>,
-        memory: &mut Vec<MemoryReservation>,
-    ) -> Result<Self> {
+    async fn run_pipelines(mut self, request: &Request<'_>, memory: &MemoryReservation) -> Result<Self> {
         let (pipelines, ()) = futures::try_join!(request.fetch_pipelines(), self.resolve_targets(request))
             .map_err(mark_as_unwritten)?;
         if let Some(PipelineStep::Named(name)) =
@@ -186,13 +185,7 @@ impl Round {
                 // The batches hold a compressed copy.
                 let byte_count = count_source_bytes(&self.items[first_item..][..item_count]) * 3 / 2
                     + item_count * 3 * size_of::<StagedItem>();
-                memory.push(
-                    request
-                        .api
-                        .environment
-                        .get_memory_budget()
-                        .reserve_for_write(request.get_tenant(), byte_count)?,
-                );
+                memory.grow_for_write(byte_count)?;
                 (first_item, total_step_count) = (first_item + item_count, total_step_count + step_count);
                 if total_step_count > step_limit {
                     return Err(format_error!(

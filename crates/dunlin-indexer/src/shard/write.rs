@@ -220,7 +220,7 @@ impl Shard {
             })?;
         let counted_memory = self.node.environment.get_memory_budget().create_reservation(tenant);
         counted_memory.force_resize(byte_count);
-        Ok(Some([limited_memory, counted_memory]))
+        Ok(Some([limited_memory, counted_memory].map(MemoryReservation::detach_from_request)))
     }
 
     /// Sets `last_position` to that of the last record.

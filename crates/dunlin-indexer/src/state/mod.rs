@@ -71,7 +71,7 @@ impl UncommittedRecord {
         tenant: u64,
         budget: &Arc<MemoryBudget>,
     ) -> Self {
-        let memory = budget.create_reservation(tenant);
+        let memory = budget.create_reservation(tenant).detach_from_request();
         memory.force_resize(reservation.get_bytes());
         Self { last_sequence: record.last_sequence, position, reservation, tenant, _memory: memory }
     }

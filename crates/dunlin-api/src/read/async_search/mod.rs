@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use dunlin_core::codec::RecordFormat;
 use dunlin_core::limits::MAX_SEARCH_DURATION;
-use dunlin_core::{ErrorKind, NodeId, Result, convert_to_milliseconds, format_error};
+use dunlin_core::{
+    ErrorKind, NodeId, Result, convert_to_milliseconds, format_error, get_request_identity, run_with_identity,
+};
 use dunlin_dsl::json::JsonWriter;
 use dunlin_protocol::Rpc;
 use http::StatusCode;
@@ -152,10 +154,11 @@ pub(crate) async fn serve_submission(request: &Request<'_>) -> Result<Reply> {
     call.options.timeout = request.compute_remaining_time(search.timeout);
     let (searches, environment) = (&request.api.async_searches, request.api.environment.clone());
     let detached_request = DetachedRequest::copy_request(request).await?;
+    let identity = get_request_identity();
     let search_number = searches.start_search(request, keep_alive, |handle, reports| async move {
         let _parsed_memory = parsed_memory;
         let search = BackgroundSearch { request: detached_request, search: Arc::new(search), handle };
-        if let Err(error) = search.run_search(call, reports).await {
+        if let Err(error) = run_with_identity(identity, search.run_search(call, reports)).await {
             let now = environment.get_wall_time();
             search
                 .handle
