@@ -17,7 +17,7 @@ use crate::types::*;
 pub(crate) enum Lookup {
     Index(String),
     WriteTarget(String),
-    /// As `WriteTarget`, after creating the name if it is unknown.
+    /// As `WriteTarget`. A [`CreationRequest`] first creates the name if it is unknown.
     Creation(String, AutoCreate, Option<Arc<IndexQuota>>),
     Expression(String, ResolveOptions, Option<Arc<NameScope>>),
 }
@@ -63,6 +63,17 @@ pub(crate) struct FoundIndex {
 
 declare_rpc!(200, LookupRequest => LookupResponse);
 
+/// Look-ups of which some are creations. It is answered after a write, so it is as confirmed as a [`ConfirmedRead`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CreationRequest {
+    /// As in [`MutationRequest`]. A repeat creates nothing.
+    pub id: u64,
+    pub tenant: u64,
+    pub lookups: LookupRequest,
+}
+
+declare_rpc!(208, CreationRequest => LookupResponse, is_change = true);
+
 /// One expression that failed with `LimitExceeded` in a [`LookupRequest`], or is too large for one.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExclusiveLookupRequest {
@@ -77,6 +88,8 @@ declare_rpc!(216, ExclusiveLookupRequest => LookupResponse);
 pub(crate) struct MutationRequest {
     /// Drawn by the caller, and the same in every repeat.
     pub id: u64,
+    /// Whose share of the recorded decisions the request uses.
+    pub tenant: u64,
     pub mutation: Mutation,
     pub quota: Option<Arc<IndexQuota>>,
 }
@@ -130,7 +143,7 @@ pub(crate) enum Mutation {
 /// The namespace, the key, the new value, and the condition on the stored value.
 pub(crate) type ResourceWrite = (String, String, Bytes, ResourceCondition);
 
-declare_rpc!(201, MutationRequest => ());
+declare_rpc!(201, MutationRequest => (), is_change = true);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct DescribeRequest {

@@ -1,7 +1,8 @@
 //! Sends a read to an indexer through another searcher while this node's own link to that indexer has failed.
 //!
 //! Invariants: the direct call is always made too, so a failed link is still reported to the leader. A forwarded call is
-//! never forwarded again, and is sent after the caller's request began, as a direct one is.
+//! never forwarded again, and is sent after the caller's request began, as a direct one is. No copy starts after the caller's
+//! deadline.
 
 use std::marker::PhantomData;
 use std::pin::pin;
@@ -35,6 +36,7 @@ impl<R: Rpc> Rpc for ForwardedRead<R> {
     const METHOD: u16 = R::METHOD + 1_000;
     const NAME: &str = "ForwardedRead";
     const MAX_INLINE_RESPONSE_BYTES: usize = R::MAX_INLINE_RESPONSE_BYTES;
+    const IS_CHANGE: bool = R::IS_CHANGE;
     type Response = R::Response;
 }
 
@@ -48,14 +50,21 @@ impl Membership {
     /// Every searcher calls it for each `R` that is passed to [`Self::read_from_indexer`].
     pub fn register_forwarding_handler<R: Rpc>(&self, server: &RpcServer) {
         let find_member = self.create_member_lookup();
-        server.register_handler(move |ForwardedRead::<R> { target, body, timeout, .. }| {
-            let member = find_member(target);
-            async move {
-                let (client, member) =
-                    member.ok_or_else(|| format_error!(Unavailable, "node {target} is not a member"))?;
-                client.call(&member.rpc_address, &decode_message::<R>(&body)?, timeout).await
-            }
-        });
+        let environment = self.get_environment().clone();
+        server.register_handler_with_deadline(
+            move |ForwardedRead::<R> { target, body, timeout, .. }, deadline| {
+                let (member, environment) = (find_member(target), environment.clone());
+                async move {
+                    let (client, member) =
+                        member.ok_or_else(|| format_error!(Unavailable, "node {target} is not a member"))?;
+                    let request = decode_message::<R>(&body)?;
+                    let start_timeout = deadline - environment.get_monotonic_time();
+                    client
+                        .call_with_start_timeout(&member.rpc_address, &request, start_timeout, timeout)
+                        .await
+                }
+            },
+        );
     }
 
     /// As `RpcClient::call`. `request` may be served more than once, and an error does not say whether it was.
@@ -78,7 +87,7 @@ impl Membership {
             }
         };
         let mut forwarded = Box::pin(async {
-            environment.run_until(deadline, self.forward_read(indexer, request, timeout)).await.flatten()
+            environment.run_until(deadline, self.forward_read(indexer, request, deadline)).await.flatten()
         });
         let direct_result = match direct_result {
             Some(result) => result,
@@ -101,9 +110,10 @@ impl Membership {
         request: &R,
         deadline: MonotonicTime,
     ) -> Result<R::Response> {
-        let timeout = deadline - self.get_environment().get_monotonic_time();
-        let attempt =
-            |owner: Arc<Member>| async move { self.read_from_indexer(&owner, request, timeout).await };
+        let attempt = |owner: Arc<Member>| async move {
+            let timeout = deadline - self.get_environment().get_monotonic_time();
+            self.read_from_indexer(&owner, request, timeout).await
+        };
         self.run_at_shard_owner(shard, deadline, attempt).await
     }
 
@@ -126,12 +136,18 @@ impl Membership {
         &self,
         indexer: &Member,
         request: &R,
-        timeout: Duration,
+        deadline: MonotonicTime,
     ) -> Option<Result<R::Response>> {
+        let get_timeout = || deadline - self.get_environment().get_monotonic_time();
         let (client, body) = (self.get_rpc_client(), encode_message(request).ok()?.into());
-        let request = &ForwardedRead::<R> { target: indexer.id, body, timeout, request_type: PhantomData };
+        let request = &ForwardedRead::<R> {
+            target: indexer.id,
+            body,
+            timeout: get_timeout(),
+            request_type: PhantomData,
+        };
         let call_forwarder = |forwarder: Arc<Member>| async move {
-            client.call(&forwarder.rpc_address, request, timeout).await
+            client.call(&forwarder.rpc_address, request, get_timeout()).await
         };
         let mut forwarders = self.select_other_searchers(FORWARDER_COUNT).into_iter();
         let mut calls = FuturesUnordered::new();

@@ -32,17 +32,20 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     const NAME: &str;
     /// A longer response from another node is decoded on the CPU pool.
     const MAX_INLINE_RESPONSE_BYTES: usize = usize::MAX;
+    /// Whether the request changes what clients read. Its sender must then use `dunlin_cluster::run_change`.
+    const IS_CHANGE: bool = false;
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }
 
 /// Implements [`Rpc`]: `declare_rpc!(100, Request => Response)`.
 #[macro_export]
 macro_rules! declare_rpc {
-    ($method:expr, $request:ty => $response:ty $(, max_inline_response_bytes = $max_bytes:expr)?) => {
+    ($method:expr, $request:ty => $response:ty $(, max_inline_response_bytes = $max_bytes:expr)? $(, is_change = $is_change:expr)?) => {
         impl $crate::Rpc for $request {
             const METHOD: u16 = $method;
             const NAME: &str = stringify!($request);
             $(const MAX_INLINE_RESPONSE_BYTES: usize = $max_bytes;)?
+            $(const IS_CHANGE: bool = $is_change;)?
             type Response = $response;
         }
     };

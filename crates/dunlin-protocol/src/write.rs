@@ -19,7 +19,7 @@ pub struct BatchId {
     pub number: u64,
 }
 
-declare_rpc!(100, WriteBatch => BatchResponse);
+declare_rpc!(100, WriteBatch => BatchResponse, is_change = true);
 
 /// One request's operations on one shard. It fails with `NotOwner` or `Overloaded` if this attempt wrote
 /// nothing, and with `OutcomeUnknown` if it was logged but not confirmed.

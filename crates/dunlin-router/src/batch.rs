@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use dunlin_cluster::Member;
+use dunlin_cluster::{Member, run_change};
 use dunlin_core::codec::encode_message;
 use dunlin_core::limits::{MAX_WRITE_DURATION, WRITE_RESPONSE_TIME};
 use dunlin_core::{
@@ -226,24 +226,25 @@ impl Router {
         };
         let start_time = self.environment.get_monotonic_time();
         batch.admission_timeout = Some(delivery.get_deadline() - WRITE_RESPONSE_TIME - start_time);
-        let result = self
-            .membership
-            .run_at_shard_owner_until(shard, self.wait_for_expiry(&batch, &delivery), |owner| {
-                self.deliver_batch(owner, &batch, plan, &delivery)
-            })
-            .await;
-        meter.is_cancelled = false;
-        let now = self.environment.get_monotonic_time();
-        if !write.wait_until_visible && !plan.is_dry_run {
-            self.slow_shards.record_batch(shard, result.is_ok().then(|| now - start_time), now);
-        }
-        if let Err(error @ Error { kind: ErrorKind::OutcomeUnknown, .. }) = &result {
-            self.record_failure(shard, error);
-        }
-        if result.is_err() && delivery.is_in_doubt.load(Ordering::Relaxed) {
-            // Until then, an unanswered attempt could be logged behind the client's next write.
-            self.environment.sleep_until(delivery.get_deadline()).await;
-        }
+        let attempts = Box::pin(async {
+            let result = self
+                .membership
+                .run_at_shard_owner_until(shard, self.wait_for_expiry(&batch, &delivery), |owner| {
+                    self.deliver_batch(owner, &batch, plan, &delivery)
+                })
+                .await;
+            meter.is_cancelled = false;
+            let now = self.environment.get_monotonic_time();
+            if !write.wait_until_visible && !plan.is_dry_run {
+                self.slow_shards.record_batch(shard, result.is_ok().then(|| now - start_time), now);
+            }
+            if let Err(error @ Error { kind: ErrorKind::OutcomeUnknown, .. }) = &result {
+                self.record_failure(shard, error);
+            }
+            result
+        });
+        let result =
+            if plan.is_dry_run { attempts.await } else { run_change(&self.environment, attempts).await };
         let (outcome, later_outcomes) =
             result.map_err(|error| match delivery.is_in_doubt.load(Ordering::Relaxed) {
                 true => Error { kind: ErrorKind::OutcomeUnknown, ..error },

@@ -474,18 +474,15 @@ impl Router {
         if outdated_targets.is_empty() {
             return Ok(());
         }
-        let BulkWrite { targets, index_quota, .. } = &**progress.write;
-        let catalog = self.catalog.with_quota(index_quota.clone()).with_confirmed_reads(may_refuse);
+        let BulkWrite { targets, index_quota, tenant, .. } = &**progress.write;
+        let catalog = self.catalog.with_quota(index_quota.clone()).with_tenant(tenant.unwrap_or_default());
+        let catalog = catalog.with_confirmed_reads(may_refuse);
         let lookups = progress.select_lookups(outdated_targets, pending_targets);
         let names: Vec<_> = lookups
             .iter()
             .map(|(&target, &auto_create)| (targets[target].name.as_str(), auto_create))
             .collect();
-        let results = self
-            .environment
-            .run_until(progress.deadline, Box::pin(catalog.resolve_write_targets(&names)))
-            .await;
-        let results = results.ok_or_else(|| format_error!(Unavailable, "the catalog did not answer"))?;
+        let results = Box::pin(catalog.resolve_write_targets_until(&names, progress.deadline)).await;
         let indexes = results.into_iter().map(|result| result.map(|target| target.metadata));
         let resolutions: Vec<_> = lookups.into_keys().zip(indexes).collect();
         let mut errors = resolutions.iter().filter_map(|(_, resolution)| resolution.as_ref().err());

@@ -4,6 +4,7 @@
 mod field_types;
 mod id_directories;
 mod index_sets;
+mod late_changes;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -68,6 +69,8 @@ pub enum TimerScenario {
     DirectoriesChangeNoResult,
     /// An id directory with the keys of a deleted index leaves the bucket, although its owner crashes meanwhile.
     DirectoryKeysErased,
+    /// No write, catalog change or creation that the network held replaces a later change.
+    LateChangesExpire,
 }
 
 /// Runs `scenario` on one indexer, with production's timers.
@@ -102,6 +105,7 @@ impl TimerScenario {
     fn get_promise(self) -> Promise {
         match self {
             Self::IdleIndexKeepsIds => Promise::NoDuplicate,
+            Self::LateChangesExpire => Promise::LateRequest,
             Self::FieldKeepsType | Self::IndexSetMatchesModel => Promise::Correctness,
             Self::DirectoriesChangeNoResult => Promise::Correctness,
             Self::CrashDuringDeletionWait
@@ -121,7 +125,11 @@ impl TimerScenario {
             matches!(self, Self::PointInTimeInRollingRestart | Self::PointInTimeInStoreOutage);
         let searchers = std::iter::repeat_n(
             Role::Searcher,
-            if has_handovers || self == Self::IndexSetMatchesModel { 3 } else { 1 },
+            if has_handovers || matches!(self, Self::IndexSetMatchesModel | Self::LateChangesExpire) {
+                3
+            } else {
+                1
+            },
         );
         for role in [Role::Coordinator, Role::Indexer].into_iter().chain(searchers) {
             cluster.add_machine(role);
@@ -129,6 +137,7 @@ impl TimerScenario {
         client.wait_until_ready().await?;
         match self {
             Self::IndexSetMatchesModel => client.check_index_sets().await,
+            Self::LateChangesExpire => client.check_late_changes().await,
             Self::FieldKeepsType => client.check_field_types().await,
             Self::DirectoriesChangeNoResult => client.check_directory_lookups().await,
             Self::DirectoryKeysErased => client.check_directory_erasure().await,

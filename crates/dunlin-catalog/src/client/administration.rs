@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use dunlin_cluster::run_change;
 use dunlin_core::{ErrorKind, IndexUuid, Result, ShardId, format_error};
 use dunlin_protocol::IndexMetadata;
 use dunlin_schema::Mapping;
@@ -18,16 +19,13 @@ impl CatalogClient {
     pub(super) async fn send_mutation(&self, mutation: Mutation) -> Result<()> {
         let request = MutationRequest {
             id: self.0.environment.generate_random_u64(),
+            tenant: self.1.tenant,
             mutation,
             quota: self.1.quota.clone(),
         };
         let deadline = self.0.environment.get_monotonic_time() + MUTATION_TIMEOUT;
-        let result = Box::pin(self.0.membership.call_shard_owner(ShardId::CATALOG, &request, deadline)).await;
-        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::OutcomeUnknown) {
-            // Until then, an unanswered attempt could be applied behind the caller's next change.
-            self.0.environment.sleep_until(deadline).await;
-        }
-        result
+        let attempts = Box::pin(self.0.membership.call_shard_owner(ShardId::CATALOG, &request, deadline));
+        run_change(&self.0.environment, attempts).await
     }
 
     /// Sends a mutation of `indexes`, and drops them from the cache.

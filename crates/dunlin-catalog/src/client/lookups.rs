@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use dunlin_cluster::{Attempt, run_change};
 use dunlin_core::codec::measure_message;
 use dunlin_core::{HashMap, MonotonicTime, Result, format_error};
 use tokio::sync::oneshot;
@@ -12,14 +13,19 @@ use tokio::sync::oneshot;
 use super::cache::Resolution;
 use super::relays::RELAY_BATCH_INTERVAL;
 use super::{CatalogClient, READ_TIMEOUT};
-use crate::messages::{ConfirmedRead, Lookup, LookupRequest, LookupResponse, LookupResult};
+use crate::messages::{ConfirmedRead, CreationRequest, Lookup, LookupRequest, LookupResponse, LookupResult};
 
 const MAX_QUEUED_LOOKUP_COUNT: usize = 200_000;
 const MAX_BATCH_LOOKUP_COUNT: usize = 4_096;
 /// Of the encoded look-ups. A larger group is sent by itself, so that it cannot fail others.
 const MAX_BATCH_BYTES: usize = 16 << 20;
 
-type Waiter = oneshot::Sender<Result<Resolution>>;
+struct Waiter {
+    sender: oneshot::Sender<Result<Resolution>>,
+    tenant: u64,
+    /// No creation of the waiter's batch may start afterwards.
+    deadline: MonotonicTime,
+}
 
 /// Creations wait for the log, so they travel apart from reads and many of their batches may be in flight.
 #[derive(Clone, Copy)]
@@ -59,24 +65,43 @@ impl LookupQueue {
 impl CatalogClient {
     /// The caller applies a timeout.
     pub(super) async fn run_lookup(&self, lookup: Lookup) -> Result<Resolution> {
-        self.run_lookup_group(vec![lookup]).await?.remove(0)
+        self.run_lookup_in_lane(self.choose_read_lane(), lookup).await
     }
 
-    /// One result for each of `lookups`. Unless a relay answers, all come from one catalog state. The caller applies a timeout.
-    pub(super) async fn run_lookup_group(&self, lookups: Vec<Lookup>) -> Result<Vec<Result<Resolution>>> {
-        let lane = match lookups.iter().any(|lookup| matches!(lookup, Lookup::Creation(..))) {
-            _ if self.1.confirms_reads => Lane::Confirmed,
-            true => Lane::Creation,
-            false => Lane::Read,
+    fn choose_read_lane(&self) -> Lane {
+        if self.1.confirms_reads { Lane::Confirmed } else { Lane::Read }
+    }
+
+    /// One result for each of `lookups`. Unless a relay answers, all come from one catalog state. The caller stops
+    /// waiting at `deadline`, after which no index is created.
+    pub(super) async fn run_lookup_group(
+        &self,
+        lookups: Vec<Lookup>,
+        deadline: MonotonicTime,
+    ) -> Result<Vec<Result<Resolution>>> {
+        if !lookups.iter().any(|lookup| matches!(lookup, Lookup::Creation(..))) {
+            return self.run_group_in_lane(self.choose_read_lane(), lookups, deadline).await;
+        }
+        // Another task sends the batch, and goes on if this caller is dropped.
+        let wait_for_batch = async {
+            let attempt = Attempt::begin_call(self.0.environment.get_monotonic_time(), deadline, true);
+            let result = self.run_group_in_lane(Lane::Creation, lookups, attempt.deadline).await;
+            attempt.finish_call(result)
         };
-        self.run_group_in_lane(lane, lookups).await
+        run_change(&self.0.environment, wait_for_batch).await
     }
 
     pub(super) async fn run_lookup_in_lane(&self, lane: Lane, lookup: Lookup) -> Result<Resolution> {
-        self.run_group_in_lane(lane, vec![lookup]).await?.remove(0)
+        let deadline = self.0.environment.get_monotonic_time() + READ_TIMEOUT;
+        self.run_group_in_lane(lane, vec![lookup], deadline).await?.remove(0)
     }
 
-    async fn run_group_in_lane(&self, lane: Lane, lookups: Vec<Lookup>) -> Result<Vec<Result<Resolution>>> {
+    async fn run_group_in_lane(
+        &self,
+        lane: Lane,
+        lookups: Vec<Lookup>,
+        deadline: MonotonicTime,
+    ) -> Result<Vec<Result<Resolution>>> {
         let max_task_count = match lane {
             Lane::Read => 2,
             Lane::Creation | Lane::Confirmed => 64,
@@ -95,7 +120,8 @@ impl CatalogClient {
             for lookup in lookups {
                 let (sender, receiver) = oneshot::channel();
                 receivers.push(receiver);
-                queue.waiters.push((lookup, sender, receivers.len() == group_length));
+                let waiter = Waiter { sender, tenant: self.1.tenant, deadline };
+                queue.waiters.push((lookup, waiter, receivers.len() == group_length));
             }
             // A task was started for the first waiter, or one will return for it.
             if queue.waiters.len().div_ceil(MAX_BATCH_LOOKUP_COUNT) > previous_batch_count
@@ -128,7 +154,7 @@ impl CatalogClient {
                 }
                 let batch_length = queue.compute_batch_length();
                 for (lookup, waiter, _) in
-                    queue.waiters.drain(..batch_length).filter(|(_, waiter, _)| !waiter.is_closed())
+                    queue.waiters.drain(..batch_length).filter(|(_, waiter, _)| !waiter.sender.is_closed())
                 {
                     let position = *positions.entry(lookup).or_insert_with_key(|lookup: &Lookup| {
                         batch.push((lookup.clone(), Vec::new()));
@@ -162,7 +188,10 @@ impl CatalogClient {
             (LookupRequest(lookups.collect()), self.0.environment.get_monotonic_time());
         let response = match lane {
             Lane::Read => self.call_through_relays(request).await,
-            Lane::Creation | Lane::Relay => self.call_catalog(&request).await,
+            Lane::Creation => {
+                self.send_creations(request, batch.iter().flat_map(|(_, waiters)| waiters)).await
+            }
+            Lane::Relay => self.call_catalog(&request).await,
             Lane::Confirmed => self.call_catalog(&ConfirmedRead(request)).await,
         };
         if let Lane::Read = lane {
@@ -177,9 +206,21 @@ impl CatalogClient {
         let resolutions = self.cache_response(lookups, known_resolutions, response, (send_time, None));
         for (waiters, resolution) in waiter_lists.into_iter().zip(resolutions) {
             for waiter in waiters {
-                let _ = waiter.send(resolution.clone());
+                let _ = waiter.sender.send(resolution.clone());
             }
         }
+    }
+
+    /// A waiter whose own deadline is later than the batch's repeats its look-ups after a timeout.
+    async fn send_creations(
+        &self,
+        lookups: LookupRequest,
+        waiters: impl Iterator<Item = &Waiter>,
+    ) -> Result<LookupResponse> {
+        let (deadline, tenant) =
+            waiters.map(|waiter| (waiter.deadline, waiter.tenant)).min().unwrap_or_default();
+        let request = CreationRequest { id: self.0.environment.generate_random_u64(), tenant, lookups };
+        run_change(&self.0.environment, Box::pin(self.call_catalog_until(&request, deadline))).await
     }
 
     /// The result of each of `lookups`, which were sent with the tags of `known_resolutions`.

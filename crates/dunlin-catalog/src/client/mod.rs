@@ -108,7 +108,7 @@ impl CatalogClient {
         Self(self.0.clone(), CallOptions { scope, ..self.1.clone() })
     }
 
-    /// A handle whose expensive expressions queue only behind those of the same `tenant`.
+    /// A handle whose expensive expressions queue only behind those of the same `tenant`, and whose changes count against its share.
     pub fn with_tenant(&self, tenant: u64) -> Self {
         Self(self.0.clone(), CallOptions { tenant, ..self.1.clone() })
     }
@@ -305,9 +305,12 @@ impl CatalogClient {
         }
     }
 
-    /// For a request whose effect, if any, the caller need not know of after an error.
     async fn call_catalog<R: Rpc>(&self, request: &R) -> Result<R::Response> {
-        let deadline = self.0.environment.get_monotonic_time() + READ_TIMEOUT;
+        self.call_catalog_until(request, self.0.environment.get_monotonic_time() + READ_TIMEOUT).await
+    }
+
+    /// For a request whose effect, if any, the caller need not know of after an error.
+    async fn call_catalog_until<R: Rpc>(&self, request: &R, deadline: MonotonicTime) -> Result<R::Response> {
         self.0.membership.read_from_shard_owner(ShardId::CATALOG, request, deadline).await.map_err(|error| {
             match error.kind {
                 ErrorKind::Unavailable | ErrorKind::OutcomeUnknown => {

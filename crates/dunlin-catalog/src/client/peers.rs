@@ -75,6 +75,7 @@ impl CatalogClient {
         membership
             .register_forwarding_handler::<messages::StaleRead<messages::ExclusiveLookupRequest>>(server);
         membership.register_forwarding_handler::<messages::StaleRead<messages::ReadResourcesRequest>>(server);
+        membership.register_forwarding_handler::<messages::CreationRequest>(server);
         // The client's membership holds the server.
         let state = Arc::downgrade(&self.0);
         server.register_handler(move |CachedIndexRequest(name)| {

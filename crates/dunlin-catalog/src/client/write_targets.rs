@@ -6,12 +6,14 @@
 
 use std::time::Duration;
 
-use dunlin_core::{ErrorKind, HashMap, Result, format_error};
+use dunlin_core::limits::WRITE_TIMEOUT;
+use dunlin_core::{ErrorKind, HashMap, MonotonicTime, Result, format_error};
 use dunlin_protocol::IndexMetadata;
 use futures::future::join_all;
 
 use super::{CatalogClient, POLL_INTERVAL, READ_TIMEOUT, create_write_target};
 use crate::messages::Lookup;
+use crate::names::validate_index_name;
 use crate::{AutoCreate, WriteTarget};
 
 /// A write to cached indexes waits at most this long for shard 0.
@@ -71,6 +73,16 @@ impl CatalogClient {
 
     /// The index that each target of a write goes to. Bypasses the cache, and corrects it. Concurrent calls are batched.
     pub async fn resolve_write_targets(&self, targets: &[(&str, AutoCreate)]) -> Vec<Result<WriteTarget>> {
+        self.resolve_write_targets_until(targets, self.0.environment.get_monotonic_time() + WRITE_TIMEOUT)
+            .await
+    }
+
+    /// As [`Self::resolve_write_targets`]. It returns by `deadline`, and no index is created afterwards.
+    pub async fn resolve_write_targets_until(
+        &self,
+        targets: &[(&str, AutoCreate)],
+        deadline: MonotonicTime,
+    ) -> Vec<Result<WriteTarget>> {
         let (mut requests, mut positions) = (Vec::new(), HashMap::default());
         for &(name, auto_create) in targets {
             let position = *positions.entry(name).or_insert_with(|| {
@@ -80,13 +92,15 @@ impl CatalogClient {
             requests[position].requirements.push(auto_create);
         }
         let groups = Vec::from_iter(requests.chunks(MAX_GROUP_NAME_COUNT).map(Vec::from_iter));
-        let mut results = join_all(groups.iter().map(|group| self.fetch_names(group))).await.concat();
+        let mut results =
+            join_all(groups.iter().map(|group| self.fetch_names(group, deadline))).await.concat();
         // This also lets a target find an alias that the creation of another name has added.
         if !self.1.confirms_reads || requests.len() > 1 {
             let pairs = requests.iter().zip(&mut results);
             let (unconfirmed_requests, unconfirmed_results): (Vec<_>, Vec<_>) =
                 pairs.filter(|(request, result)| request.needs_confirmation(result)).unzip();
-            let confirmed_results = self.with_confirmed_reads(true).fetch_names(&unconfirmed_requests).await;
+            let confirmed_results =
+                self.with_confirmed_reads(true).fetch_names(&unconfirmed_requests, deadline).await;
             for (result, confirmed_result) in unconfirmed_results.into_iter().zip(confirmed_results) {
                 *result = confirmed_result;
             }
@@ -98,15 +112,21 @@ impl CatalogClient {
     }
 
     /// Creates the missing names that may be created. With confirmed reads, all results come from one catalog state.
-    async fn fetch_names(&self, requests: &[&NameRequest<'_>]) -> Vec<Result<WriteTarget>> {
+    async fn fetch_names(
+        &self,
+        requests: &[&NameRequest<'_>],
+        deadline: MonotonicTime,
+    ) -> Vec<Result<WriteTarget>> {
+        let now = self.0.environment.get_monotonic_time();
+        let timeout = READ_TIMEOUT.min(deadline - now);
         let fetch = async {
             let mut lookups: Vec<_> =
                 requests.iter().map(|request| Lookup::WriteTarget(request.name.to_owned())).collect();
             loop {
-                let resolutions = self.run_lookup_group(lookups.clone()).await?;
+                let resolutions = self.run_lookup_group(lookups.clone(), now + timeout).await?;
                 let (mut results, mut must_create, mut must_wait) = (Vec::new(), false, false);
                 for ((request, lookup), resolution) in requests.iter().zip(&mut lookups).zip(resolutions) {
-                    let result = resolution.and_then(create_write_target).map(|target| WriteTarget {
+                    let mut result = resolution.and_then(create_write_target).map(|target| WriteTarget {
                         is_alias: target.metadata.name != request.name,
                         ..target
                     });
@@ -116,8 +136,14 @@ impl CatalogClient {
                         self.0.cache.lock().remove_name(request.name);
                     }
                     if let Some(creation) = request.choose_creation().filter(|_| is_missing) {
-                        *lookup = Lookup::Creation(request.name.to_owned(), creation, self.1.quota.clone());
-                        must_create = true;
+                        // Every creation costs a write, a refused one too.
+                        if let Err(error) = validate_index_name(request.name) {
+                            result = Err(error);
+                        } else {
+                            *lookup =
+                                Lookup::Creation(request.name.to_owned(), creation, self.1.quota.clone());
+                            must_create = true;
+                        }
                     }
                     // An index of this name is still being deleted.
                     must_wait |= error_kind == Some(ErrorKind::Unavailable);
@@ -130,9 +156,7 @@ impl CatalogClient {
                 }
             }
         };
-        self.run_with_timeout(READ_TIMEOUT, fetch)
-            .await
-            .unwrap_or_else(|error| vec![Err(error); requests.len()])
+        self.run_with_timeout(timeout, fetch).await.unwrap_or_else(|error| vec![Err(error); requests.len()])
     }
 
     /// Whether shard 0 reports within `EXISTENCE_CHECK_TIMEOUT` that `index` was deleted. Corrects the cache.

@@ -1,12 +1,13 @@
-//! Decides each administrative request once, however many of its attempts arrive.
+//! Decides each administrative request and each batch of creations once, however many of its attempts arrive.
 //!
 //! Invariant: a decision is recorded in the batch that holds its changes, also if it is a refusal or changes nothing. The
 //! record outlasts the request's deadline, after which no attempt is applied.
 
-use std::collections::VecDeque;
+use std::collections::{VecDeque, hash_map};
+use std::time::Duration;
 
 use dunlin_core::limits::CLOCK_DRIFT_FACTOR;
-use dunlin_core::{Error, ErrorKind, MonotonicTime, Result, format_error};
+use dunlin_core::{Error, ErrorKind, HashMap, MonotonicTime, Result, format_error};
 
 use super::state::CatalogState;
 use super::transaction::{Transaction, WorkingState};
@@ -17,18 +18,53 @@ const MAX_RECORD_COUNT: usize = 200_000;
 /// Of expired records, by one request.
 const MAX_REMOVAL_COUNT: usize = 16;
 
-/// The key of each request's record, with a time by which it had been decided. Ascending by time.
-pub(super) type DecisionTimes = VecDeque<(u64, MonotonicTime)>;
+#[derive(Default)]
+pub(super) struct DecisionTimes {
+    /// The key of each request's record, its tenant, and a time by which it had been decided. Ascending by time.
+    records: VecDeque<(u64, Option<u64>, MonotonicTime)>,
+    /// By tenant. A loaded record has none.
+    record_counts: HashMap<u64, usize>,
+}
 
-pub(super) fn list_decision_times(state: &CatalogState, load_time: MonotonicTime) -> DecisionTimes {
-    state.requests.keys().map(|&key| (key, load_time)).collect()
+impl DecisionTimes {
+    pub fn new(state: &CatalogState, load_time: MonotonicTime) -> Self {
+        Self {
+            records: state.requests.keys().map(|&key| (key, None, load_time)).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// A tenant holds fewer records than are free, so those with few always find room.
+    fn has_room(&self, tenant: u64) -> bool {
+        self.records.len() + self.record_counts.get(&tenant).unwrap_or(&0) < MAX_RECORD_COUNT
+    }
+
+    fn add_record(&mut self, key: u64, tenant: u64, now: MonotonicTime) {
+        self.records.push_back((key, Some(tenant), now));
+        *self.record_counts.entry(tenant).or_default() += 1;
+    }
+
+    /// Returns the key of the removed record.
+    fn remove_expired_record(&mut self, now: MonotonicTime, lifetime: Duration) -> Option<u64> {
+        let (key, tenant, _) = self.records.pop_front_if(|(_, _, time)| now - *time > lifetime)?;
+        if let Some(hash_map::Entry::Occupied(mut count)) =
+            tenant.map(|tenant| self.record_counts.entry(tenant))
+        {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+        Some(key)
+    }
 }
 
 impl WorkingState {
-    /// Runs `decide`, which must call [`Transaction::apply_once`], and records its first outcome for the request `id`.
+    /// Runs `decide`, which must change nothing in a repeat (see [`Transaction::apply_once`]), and records its first outcome for the request `id`.
     pub fn record_decision<T>(
         &mut self,
         id: u64,
+        tenant: u64,
         now: MonotonicTime,
         decide: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
@@ -37,15 +73,15 @@ impl WorkingState {
         }
         let lifetime = MUTATION_TIMEOUT.mul_f64(CLOCK_DRIFT_FACTOR);
         for _ in 0..MAX_REMOVAL_COUNT {
-            let Some((key, _)) = self.decision_times.pop_front_if(|(_, time)| now - *time > lifetime) else {
+            let Some(key) = self.decision_times.remove_expired_record(now, lifetime) else {
                 break;
             };
             self.set_request_entry(key, None);
         }
-        if self.decision_times.len() >= MAX_RECORD_COUNT {
+        if !self.decision_times.has_room(tenant) {
             return Err(format_error!(
                 Overloaded,
-                "the catalog has had {MAX_RECORD_COUNT} changes within {lifetime:.0?}"
+                "the caller has used its share of the catalog's {MAX_RECORD_COUNT} changes within {lifetime:.0?}"
             ));
         }
         let result = decide(self);
@@ -59,7 +95,7 @@ impl WorkingState {
             Err(error) => Entry::RefusedRequest(request, error.kind),
         };
         self.set_request_entry(request.number, Some(entry));
-        self.decision_times.push_back((request.number, now));
+        self.decision_times.add_record(request.number, tenant, now);
         result
     }
 
@@ -87,8 +123,6 @@ impl Transaction<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use dunlin_core::Environment;
 
     use super::*;
@@ -114,7 +148,7 @@ mod tests {
             })
         };
         working
-            .record_decision(id, MonotonicTime(Duration::from_secs(seconds)), decide)
+            .record_decision(id, 0, MonotonicTime(Duration::from_secs(seconds)), decide)
             .map_err(|error| error.kind)
     }
 
@@ -134,6 +168,22 @@ mod tests {
         assert_eq!(apply_request(working, 1, 29, None), Err(ErrorKind::NotFound));
         assert_eq!(apply_request(working, 3, 29, Some("old")), Ok(()));
         assert_eq!(Vec::from_iter(working.state.resources.values()), ["new"]);
+    }
+
+    #[test]
+    fn tenants_that_flood_the_catalog_leave_room_for_others() {
+        let (working, mut id) = (&mut WorkingState::default(), 0);
+        let mut send_request = |tenant, seconds| {
+            id += 1;
+            working
+                .record_decision(id, tenant, MonotonicTime(Duration::from_secs(seconds)), |_| Ok(()))
+                .is_ok()
+        };
+        for tenant in 1..4 {
+            assert_eq!((0..).take_while(|_| send_request(tenant, 0)).count(), MAX_RECORD_COUNT >> tenant);
+        }
+        assert!(send_request(0, 0));
+        assert!((0..MAX_RECORD_COUNT).any(|_| send_request(1, 40)));
     }
 
     #[tokio::test]

@@ -92,7 +92,11 @@ impl CatalogService {
     pub fn start(environment: &Environment, server: &RpcServer, membership: Membership) -> Self {
         let service = Self { environment: environment.clone(), membership, attachment: Arc::default() };
         service.register_read_handler(server, |ownership, request| async move {
-            ownership.handle_lookups(request).await
+            ownership.confirm_lease().await?;
+            Ok(ownership.run_lookups(&request, Default::default()))
+        });
+        service.register_handler(server, |ownership, request, deadline| async move {
+            ownership.handle_creations(request, deadline).await
         });
         service.register_handler(server, |ownership, request, deadline| async move {
             ownership.handle_mutation(request, deadline).await

@@ -256,35 +256,62 @@ impl Ownership {
         working.run_transaction(&self.environment, &self.membership.get_state(), action)
     }
 
-    pub async fn handle_lookups(&self, LookupRequest(lookups): LookupRequest) -> Result<LookupResponse> {
-        let creations: Vec<_> = (lookups.iter().enumerate())
-            .filter_map(|(index, (lookup, _))| match lookup {
-                Lookup::Creation(name, auto_create, quota) => {
-                    Some((index, name, *auto_create, quota.as_ref()))
-                }
-                _ => None,
-            })
-            .collect();
-        let mut errors = BTreeMap::new();
-        let create_indexes = async {
-            if creations.is_empty() {
-                return Ok(());
+    /// Runs `decide` unless `deadline` has passed, and returns after a write that started later.
+    async fn decide_request<T>(
+        &self,
+        deadline: MonotonicTime,
+        decide: impl FnOnce(&mut WorkingState, MonotonicTime) -> Result<T>,
+    ) -> Result<T> {
+        let change = |working: &mut WorkingState| {
+            let now = self.environment.get_monotonic_time();
+            if now >= deadline {
+                return Err(format_error!(Unavailable, "the catalog could not apply the change in time"));
             }
-            self.change_state(|working| {
-                working.placer.start_group();
-                for (index, name, auto_create, quota) in creations {
-                    let result = self.run_transaction(working, |transaction| {
-                        transaction.create_missing_index(name, auto_create, quota)
-                    });
-                    errors.extend(result.err().map(|error| (index, error)));
-                }
-                working.placer.end_group();
-            })
-            .await
+            let result = decide(working, now);
+            // No reply may rest on the lease, since a deposed owner could decide it on outdated
+            // state. Removing a key that never exists makes the reply wait for a write.
+            working.queued_changes.insert(EntryKey::Request(u64::MAX), None);
+            result
         };
+        self.change_state(change).await?
+    }
+
+    pub async fn handle_creations(
+        &self,
+        CreationRequest { id, tenant, lookups }: CreationRequest,
+        deadline: MonotonicTime,
+    ) -> Result<LookupResponse> {
+        let create_indexes = |working: &mut WorkingState| {
+            let mut errors = BTreeMap::new();
+            if working.state.request_outcomes.contains_key(&id) {
+                return Ok(errors);
+            }
+            working.placer.start_group();
+            for (index, (lookup, _)) in lookups.0.iter().enumerate() {
+                let Lookup::Creation(name, auto_create, quota) = lookup else { continue };
+                let result = self.run_transaction(working, |transaction| {
+                    transaction.create_missing_index(name, *auto_create, quota.as_ref())
+                });
+                errors.extend(result.err().map(|error| (index, error)));
+            }
+            working.placer.end_group();
+            Ok(errors)
+        };
+        let decision = self.decide_request(deadline, |working, now| {
+            working.record_decision(id, tenant, now, create_indexes)
+        });
         // On a slow store both wait for it. The lease need only hold at some time during the request.
-        let (creation, lease) = futures::future::join(create_indexes, self.confirm_lease()).await;
-        creation.and(lease)?;
+        let (errors, lease) = futures::future::join(decision, self.confirm_lease()).await;
+        let errors = errors?;
+        lease.map(|()| self.run_lookups(&lookups, errors))
+    }
+
+    /// The caller confirms the lease. `errors` replace the results of the look-ups at those indexes.
+    pub fn run_lookups(
+        &self,
+        LookupRequest(lookups): &LookupRequest,
+        mut errors: BTreeMap<usize, Error>,
+    ) -> LookupResponse {
         let state = self.durable_state.read();
         let mut response = LookupResponse::default();
         let generation = state.get_generation(self.id);
@@ -300,7 +327,7 @@ impl Ownership {
                 .map_or_else(|| state.run_lookup(lookup, *known_tag, self.id, &budget, &mut response), Err);
             response.results.push(result);
         }
-        Ok(response)
+        response
     }
 
     /// The caller confirms the lease, or reports its age.
@@ -320,7 +347,7 @@ impl Ownership {
 
     pub async fn handle_mutation(
         &self,
-        MutationRequest { id, mut mutation, quota }: MutationRequest,
+        MutationRequest { id, tenant, mut mutation, quota }: MutationRequest,
         deadline: MonotonicTime,
     ) -> Result<()> {
         // Keeps changes from queueing while the store is down.
@@ -330,23 +357,15 @@ impl Ownership {
             transaction.apply_request(id, &mutation, quota.as_ref())?;
             Ok(list_awaited_versions(transaction.get_state(), &mutation))
         };
-        let change = |working: &mut WorkingState| {
-            let now = self.environment.get_monotonic_time();
-            if now >= deadline {
-                return Err(format_error!(Unavailable, "the catalog could not apply the change in time"));
-            }
+        let change = |working: &mut WorkingState, now| {
             let decide = |working: &mut WorkingState| self.run_transaction(working, apply_request);
-            let result = match mutation {
+            match mutation {
                 // Every router may send one, and `known_shard_count` already makes a repeat harmless.
                 Mutation::GrowIndex { .. } => decide(working),
-                _ => working.record_decision(id, now, decide),
-            };
-            // No reply may rest on the lease, since a deposed owner could decide it on outdated
-            // state. Removing a key that never exists makes the reply wait for a write.
-            working.queued_changes.insert(EntryKey::Request(u64::MAX), None);
-            result
+                _ => working.record_decision(id, tenant, now, decide),
+            }
         };
-        let mut awaited_versions = self.change_state(change).await??;
+        let mut awaited_versions = self.decide_request(deadline, change).await?;
         self.wait_until(|| {
             let state = self.durable_state.read();
             let is_settled = |(uuid, number): &mut (IndexUuid, u64)| {

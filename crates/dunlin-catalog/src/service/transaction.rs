@@ -8,7 +8,7 @@ use std::sync::Arc;
 use dunlin_cluster::ClusterState;
 use dunlin_core::{Environment, HashMap, IndexUuid, MonotonicTime, Result, ShardId, format_error};
 
-use super::deduplication::{DecisionTimes, list_decision_times};
+use super::deduplication::DecisionTimes;
 use super::placement::IndexPlacer;
 use super::quota::{QuotaChecker, check_definition_bytes, check_definition_growth};
 use super::state::CatalogState;
@@ -53,7 +53,7 @@ pub(super) struct Transaction<'a> {
 impl WorkingState {
     pub fn new(state: CatalogState, epoch: u64, now: MonotonicTime) -> Self {
         Self {
-            decision_times: list_decision_times(&state, now),
+            decision_times: DecisionTimes::new(&state, now),
             state,
             min_version_number: epoch.saturating_sub(1) * VERSION_COUNT_PER_EPOCH,
             ..Self::default()

@@ -18,6 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{Notify, oneshot};
 
+use super::changes::Attempt;
 use super::connection::{ConnectionState, MAX_QUEUED_BYTES, run_connection};
 use super::frame::{FrameKind, Header, Message};
 use super::handshake::{HANDSHAKE_TIMEOUT, run_client_handshake};
@@ -126,15 +127,15 @@ impl RpcClient {
         self.call_with_start_timeout(address, request, timeout, timeout)
     }
 
-    async fn call_with_start_timeout<R: Rpc>(
+    pub(crate) async fn call_with_start_timeout<R: Rpc>(
         &self,
         address: &Address,
         request: &R,
         start_timeout: Duration,
         timeout: Duration,
     ) -> Result<R::Response> {
-        let deadline = self.0.environment.get_monotonic_time() + start_timeout;
-        let mut is_sent = false;
+        let attempt = self.begin_attempt::<R>(start_timeout);
+        let (deadline, mut is_sent) = (attempt.deadline, false);
         let call = async {
             if *address == self.0.local_address {
                 is_sent = true;
@@ -156,7 +157,7 @@ impl RpcClient {
                     Reply::Expired => {
                         return Err(format_error!(
                             Unavailable,
-                            "the request did not reach {address} within {start_timeout:?}"
+                            "the request did not reach {address} before its deadline"
                         ));
                     }
                 }
@@ -167,11 +168,17 @@ impl RpcClient {
             let decode = move || decode_message(&response)?;
             Box::pin(self.0.environment.run_on_cpu_pool(CpuPriority::Foreground, decode)).await?
         };
-        match self.0.environment.run_with_timeout(timeout, call).await {
+        let result = match self.0.environment.run_with_timeout(timeout, call).await {
             Some(result) => result,
             None if is_sent => Err(create_timeout_error(address, timeout)),
             None => Err(format_error!(Unavailable, "cannot connect to {address} within {timeout:?}")),
-        }
+        };
+        attempt.finish_call(result)
+    }
+
+    fn begin_attempt<R: Rpc>(&self, start_timeout: Duration) -> Attempt {
+        let now = self.0.environment.get_monotonic_time();
+        Attempt::begin_call(now, now + start_timeout, R::IS_CHANGE)
     }
 
     /// As [`Self::call`], but this node's own handler gets a clone of `request`, for which encoding would be costly.
@@ -183,16 +190,13 @@ impl RpcClient {
         start_timeout: Duration,
         timeout: Duration,
     ) -> Result<R::Response> {
-        if *address == self.0.local_address
-            && let Some(call) = self
-                .0
-                .local_handlers
-                .start_local_call(request, self.0.environment.get_monotonic_time() + start_timeout)
-        {
-            let result = self.0.environment.run_with_timeout(timeout, call).await;
-            return result.ok_or_else(|| create_timeout_error(address, timeout))?;
+        if *address != self.0.local_address {
+            return self.call_with_start_timeout(address, request, start_timeout, timeout).await;
         }
-        self.call_with_start_timeout(address, request, start_timeout, timeout).await
+        let attempt = self.begin_attempt::<R>(start_timeout);
+        let call = self.0.local_handlers.start_local_call(request, attempt.deadline);
+        let result = self.0.environment.run_with_timeout(timeout, call).await;
+        attempt.finish_call(result.unwrap_or_else(|| Err(create_timeout_error(address, timeout))))
     }
 
     pub fn get_local_address(&self) -> &Address {

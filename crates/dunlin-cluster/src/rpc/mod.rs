@@ -1,5 +1,6 @@
 //! Typed calls between nodes, multiplexed over one connection per caller and peer.
 
+mod changes;
 mod client;
 mod connection;
 mod frame;
@@ -15,6 +16,7 @@ mod tests;
 mod tls;
 mod transport;
 
+pub use changes::{Attempt, run_change, run_request};
 pub use client::RpcClient;
 pub use frame::MAX_MESSAGE_BYTES;
 #[doc(hidden)]

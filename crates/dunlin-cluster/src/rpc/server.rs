@@ -66,14 +66,17 @@ pub(super) struct Handlers(RwLock<HashMap<u16, (Handler, Arc<ErasedHandler>)>>);
 type ErasedHandler = dyn Any + Send + Sync;
 
 impl Handlers {
-    /// Passes a copy of `request` without encoding it. `None` if its method has no handler.
+    /// Passes a copy of `request` without encoding it.
     pub fn start_local_call<R: Rpc + Clone>(
         &self,
         request: &R,
         deadline: MonotonicTime,
-    ) -> Option<BoxFuture<'static, Result<R::Response>>> {
-        let handler = self.0.read().get(&R::METHOD)?.1.clone();
-        Some(handler.downcast_ref::<LocalHandler<R>>()?(request.clone(), deadline))
+    ) -> BoxFuture<'static, Result<R::Response>> {
+        let handler = self.0.read().get(&R::METHOD).map(|(_, handler)| handler.clone());
+        match handler.as_ref().and_then(|handler| handler.downcast_ref::<LocalHandler<R>>()) {
+            Some(handler) => handler(request.clone(), deadline),
+            None => std::future::ready(Err(create_method_error(R::METHOD))).boxed(),
+        }
     }
 
     /// The future yields an encoded `Result` of the method's response.
@@ -86,12 +89,13 @@ impl Handlers {
         let handler = self.0.read().get(&method).map(|(handler, _)| handler.clone());
         match handler {
             Some(handler) => handler(request, deadline),
-            None => {
-                let error = format_error!(Unavailable, "the node does not serve RPC method {method}");
-                std::future::ready(encode_error(error)).boxed()
-            }
+            None => std::future::ready(encode_error(create_method_error(method))).boxed(),
         }
     }
+}
+
+fn create_method_error(method: u16) -> Error {
+    format_error!(Unavailable, "the node does not serve RPC method {method}")
 }
 
 /// `Err` has the same encoding in every `Result`. An empty body fails to decode at the caller.
