@@ -112,9 +112,9 @@ def test_repeated_labels_count_against_the_write_rate(cluster: Cluster, protocol
 def test_loki_push_selects_the_index_and_stores_the_valid_entries(cluster: Cluster) -> None:
     client = cluster.create_client(cluster.nodes[-1])
     body = encode_loki_protobuf({"pod": "p"}, [Entry("line", {"trace": "7"})])
-    headers = {"X-Scope-OrgID": "Team-A", "Content-Encoding": "snappy"}
+    headers = {"X-Scope-OrgID": "team-a", "Content-Encoding": "snappy"}
     assert client.send_request("POST /loki/api/v1/push?index_prefix=acme-", body, headers).status == 204
-    assert list_sources(cluster, "acme-team_a-unknown_service") == [
+    assert list_sources(cluster, "acme-team~a-unknown_service") == [
         {
             "@timestamp": "2026-01-02T03:04:05.000000006Z",
             "message": "line",

@@ -61,6 +61,10 @@ pub enum ErrorKind {
     Preempted,
     /// A pipeline has dropped the document. Clients see a success without effect.
     DocumentDropped,
+    /// A write or a processor names a pipeline that does not exist.
+    PipelineMissing,
+    /// A line needs a change by an operator, and its sender would lose it after an item error. Nothing was written; retry later.
+    WriteBlocked,
 }
 
 impl ErrorKind {
@@ -70,6 +74,7 @@ impl ErrorKind {
             self,
             Self::Overloaded
                 | Self::QuotaExceeded
+                | Self::WriteBlocked
                 | Self::Unavailable
                 | Self::OutcomeUnknown
                 | Self::NotOwner

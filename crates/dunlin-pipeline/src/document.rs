@@ -33,6 +33,8 @@ pub(crate) struct Document<'a> {
     pub current_year: i16,
     /// See `DocumentKind::Partial`.
     pub is_partial: bool,
+    /// The fields of a partial document whose value a skipped `set` or `append` would have copied.
+    pub uncopied_fields: Vec<&'a str>,
     pub is_source_changed: bool,
     pub added_bytes: usize,
 }
@@ -48,6 +50,14 @@ pub(crate) fn check_length(byte_count: usize) -> Result<()> {
 
 pub(crate) fn create_field_error(path: Path, cause: impl std::fmt::Display) -> Error {
     format_error!(InvalidArgument, "field [{:.255}] {cause}", path.label)
+}
+
+/// No handler catches it, since the skipped processor may be a redaction.
+pub(crate) fn create_unknown_field_error(name: &str) -> Error {
+    format_error!(
+        Validation,
+        "the result depends on the field [{name:.255}], so [doc] of an update must have it"
+    )
 }
 
 /// The index of the member or the element `key`.
@@ -97,6 +107,11 @@ impl<'a> Document<'a> {
             }
             _ => self.find_value(Path::parse(name)),
         }
+    }
+
+    /// Whether `name` is missing here, although the stored document may have it.
+    pub fn is_unknown_variable(&mut self, name: &str) -> Result<bool> {
+        Ok(self.is_partial && Path::parse(name).root == Root::Source && self.find_variable(name)?.is_none())
     }
 
     pub fn copy_value(&mut self, path: Path) -> Result<Option<Value<'a>>> {

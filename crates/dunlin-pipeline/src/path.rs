@@ -77,6 +77,10 @@ impl FieldName {
         self.0.get_literal()
     }
 
+    pub fn get_template(&self) -> &Template {
+        &self.0
+    }
+
     pub fn resolve_path<'a>(&'a self, document: &mut Document<'a>) -> Result<Path<'a>> {
         Ok(Path { label: self.0.get_source(), ..Path::parse(self.0.render_text(document)?) })
     }

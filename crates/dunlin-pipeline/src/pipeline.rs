@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use dunlin_core::{Result, format_error};
+use dunlin_core::{ErrorKind, Result, format_error};
 use dunlin_json::{Json, Node, ObjectReader};
 
 use crate::condition::Condition;
@@ -34,8 +34,16 @@ pub(crate) struct Processor {
 pub(crate) enum Operation {
     Transform(Box<dyn Transform>),
     Drop,
-    ForEach { source: SourceField, processor: Box<Processor> },
-    Pipeline { name: Template, ignores_missing: bool },
+    /// With `changes_other_fields`, `processor` may remove or overwrite text outside the collection.
+    ForEach {
+        source: SourceField,
+        processor: Box<Processor>,
+        changes_other_fields: bool,
+    },
+    Pipeline {
+        name: Template,
+        ignores_missing: bool,
+    },
 }
 
 impl Pipeline {
@@ -73,10 +81,15 @@ fn read_processor(node: Node, compiler: &mut Compiler) -> Result<Processor> {
     options.read_object_with(|options| {
         let operation = match type_name {
             "drop" => Operation::Drop,
-            "foreach" => Operation::ForEach {
-                source: SourceField::take_from(options)?,
-                processor: Box::new(read_processor(options.require_node("processor")?, compiler)?),
-            },
+            "foreach" => {
+                let (source, outer_removals) =
+                    (SourceField::take_from(options)?, std::mem::take(&mut compiler.removals));
+                let processor = Box::new(read_processor(options.require_node("processor")?, compiler)?);
+                let inner_removals = std::mem::replace(&mut compiler.removals, outer_removals);
+                let changes_other_fields = !inner_removals.is_empty();
+                compiler.removals.merge_from(inner_removals);
+                Operation::ForEach { source, processor, changes_other_fields }
+            }
             "pipeline" => Operation::Pipeline {
                 name: Template::read(options.require_node("name")?)?,
                 ignores_missing: options.take_flag("ignore_missing_pipeline")?,
@@ -85,8 +98,11 @@ fn read_processor(node: Node, compiler: &mut Compiler) -> Result<Processor> {
         };
         match &operation {
             Operation::Transform(transform) => transform.record_removals(&mut compiler.removals),
-            Operation::Pipeline { name, .. } => compiler.removals.record_call(name.get_literal()),
-            Operation::Drop | Operation::ForEach { .. } => compiler.removals.affects_any_line = true,
+            Operation::Pipeline { name, ignores_missing } => {
+                compiler.removals.record_call(name.get_literal(), *ignores_missing)
+            }
+            Operation::Drop => compiler.removals.record_filter(None),
+            Operation::ForEach { source, .. } => compiler.removals.record_filter(source.name.get_literal()),
         }
         Ok(Processor {
             pipeline_name: compiler.pipeline_name.clone(),
@@ -136,12 +152,18 @@ impl PipelineSet {
         // An error is not kept, since a cancelled request causes one too.
         match stored.compiled.get() {
             Some(pipeline) => Ok(pipeline),
-            None => Pipeline::compile(name, &stored.source)
-                .map(|pipeline| stored.compiled.get_or_init(|| pipeline)),
+            None => match Pipeline::compile(name, &stored.source) {
+                Ok(pipeline) => Ok(stored.compiled.get_or_init(|| pipeline)),
+                Err(error) if error.kind.is_transient() || error.kind == ErrorKind::Cancelled => Err(error),
+                // An earlier release has accepted it. No handler catches this kind.
+                Err(error) => {
+                    Err(format_error!(Unsupported, "pipeline [{name:.255}] must be stored again: {error}"))
+                }
+            },
         }
     }
 
     pub fn create_missing_error(name: &str) -> dunlin_core::Error {
-        format_error!(InvalidArgument, "pipeline with id [{name:.255}] does not exist")
+        format_error!(PipelineMissing, "pipeline with id [{name:.255}] does not exist")
     }
 }

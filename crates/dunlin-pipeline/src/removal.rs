@@ -1,22 +1,40 @@
-//! Decides, without running a pipeline, whether it could remove any of a line's text.
+//! Decides what may be stored of a line on which a pipeline has failed. See `journal/write-outcomes.md`.
+//!
+//! Invariant: the result has no text that a successful run of the pipelines could have removed.
 
-use dunlin_core::{HashSet, Result};
+use bytes::Bytes;
+use dunlin_core::{ErrorKind, HashSet, Result};
 
 use crate::path::{Path, Root};
 use crate::pipeline::PipelineSet;
+use crate::{DocumentKind, Metadata, PipelineRunner, RunOutcome};
 
 /// What the processors of one pipeline remove or overwrite. Conditions are ignored.
 #[derive(Default)]
 pub(crate) struct Removals {
-    pub affects_any_line: bool,
-    /// The last key of each overwritten field.
-    keys: Vec<String>,
-    called_pipelines: Vec<String>,
+    /// By `remove`, `gsub`, `drop` and `foreach`, which need no result of another processor.
+    filtered: AffectedFields,
+    overwritten: AffectedFields,
+    /// Each with whether it may be missing.
+    called_pipelines: Vec<(String, bool)>,
 }
 
-impl Removals {
-    /// `name` is `None` if the document determines it.
-    pub fn record_overwrite(&mut self, name: Option<&str>) {
+#[derive(Default)]
+struct AffectedFields {
+    has_any_field: bool,
+    /// The last key of each field.
+    keys: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Removal {
+    None,
+    Filter,
+    Overwrite,
+}
+
+impl AffectedFields {
+    fn add_field(&mut self, name: Option<&str>) {
         match name.map(Path::parse) {
             Some(path) if path.root == Root::Ingest || (path.root, path.keys) == (Root::Metadata, "_id") => {}
             Some(path) if path.root == Root::Source => {
@@ -25,36 +43,111 @@ impl Removals {
                 self.keys.push(keys.last().unwrap_or_default().to_owned());
             }
             // Another `_index` has other pipelines.
-            _ => self.affects_any_line = true,
+            _ => self.has_any_field = true,
         }
     }
 
-    /// `name` is `None` if the document determines it.
-    pub fn record_call(&mut self, name: Option<&str>) {
-        self.affects_any_line |= name.is_none();
-        self.called_pipelines.extend(name.map(str::to_owned));
+    fn is_empty(&self) -> bool {
+        !self.has_any_field && self.keys.is_empty()
     }
 
     fn affects_line(&self, line: &str) -> bool {
         // An escape can spell any key, and `message` holds a line that has no keys.
-        let is_overwritten = |key: &String| key == "message" || line.contains(key) || line.contains("\\u");
-        self.affects_any_line || self.keys.iter().any(is_overwritten)
+        let is_affected = |key: &String| key == "message" || line.contains(key) || line.contains("\\u");
+        self.has_any_field || self.keys.iter().any(is_affected)
+    }
+}
+
+impl Removals {
+    /// In each of these methods, `name` is `None` if the document determines it.
+    pub fn record_filter(&mut self, name: Option<&str>) {
+        self.filtered.add_field(name);
+    }
+
+    pub fn record_overwrite(&mut self, name: Option<&str>) {
+        self.overwritten.add_field(name);
+    }
+
+    pub fn record_call(&mut self, name: Option<&str>, may_be_missing: bool) {
+        self.overwritten.has_any_field |= name.is_none();
+        self.called_pipelines.extend(name.map(|name| (name.to_owned(), may_be_missing)));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.filtered.is_empty() && self.overwritten.is_empty() && self.called_pipelines.is_empty()
+    }
+
+    pub fn merge_from(&mut self, other: Self) {
+        for (own, added) in [(&mut self.filtered, other.filtered), (&mut self.overwritten, other.overwritten)]
+        {
+            own.has_any_field |= added.has_any_field;
+            own.keys.extend(added.keys);
+        }
+        self.called_pipelines.extend(other.called_pipelines);
+    }
+
+    fn classify_line(&self, line: &str) -> Removal {
+        let has_keys = line.trim_start().starts_with('{');
+        if self.overwritten.affects_line(line) {
+            Removal::Overwrite
+        } else if self.filtered.affects_line(line) || !(has_keys || self.filtered.is_empty()) {
+            Removal::Filter
+        } else {
+            Removal::None
+        }
     }
 }
 
 impl PipelineSet {
-    /// Whether pipeline `name`, or one that it calls, could remove text from `line`, which need not be JSON.
-    pub fn can_remove_text(&self, name: &str, line: &str) -> Result<bool> {
-        let (mut pending_names, mut visited_names) = (vec![name], HashSet::default());
+    /// What the pipelines `names`, and those that they call, could do to `line`, which need not be JSON.
+    fn find_removal(&self, names: &[impl AsRef<str>], line: &str) -> Result<Removal> {
+        let mut pending_names = Vec::from_iter(names.iter().map(AsRef::as_ref));
+        let (mut visited_names, mut removal) = (HashSet::default(), Removal::None);
         while let Some(name) = pending_names.pop() {
             let removals = &self.get_pipeline(name)?.removals;
-            if removals.affects_line(line) {
-                return Ok(true);
+            removal = Some(removals.classify_line(line)).filter(|other| *other > removal).unwrap_or(removal);
+            for (name, may_be_missing) in &removals.called_pipelines {
+                if (!may_be_missing || self.has_pipeline(name)) && visited_names.insert(name) {
+                    pending_names.push(name);
+                }
             }
-            let called_names = removals.called_pipelines.iter().map(String::as_str);
-            pending_names
-                .extend(called_names.filter(|&name| self.has_pipeline(name) && visited_names.insert(name)));
         }
-        Ok(false)
+        Ok(removal)
+    }
+}
+
+impl PipelineRunner<'_> {
+    /// Returns what may be stored of `source`, which has failed in the first of the pipelines `names` and has not passed
+    /// the others. Empty if no part may be. Fails with `PipelineMissing` if one of them, or one that they call, is.
+    pub fn redact_failed_source(
+        &mut self,
+        names: &[impl AsRef<str>],
+        mut source: Bytes,
+        metadata: &Metadata,
+    ) -> Result<Bytes> {
+        let pipelines = self.pipelines;
+        match pipelines.find_removal(names, &String::from_utf8_lossy(&source))? {
+            Removal::None => return Ok(source),
+            Removal::Filter => {}
+            Removal::Overwrite => return Ok(Bytes::new()),
+        }
+        for name in names {
+            let (pipeline, mut output) = (pipelines.get_pipeline(name.as_ref())?, Vec::new());
+            match self.run_pipeline(
+                pipeline,
+                &source,
+                DocumentKind::Failed,
+                &mut metadata.clone(),
+                &mut output,
+            ) {
+                Ok(RunOutcome::Unchanged) => {}
+                Ok(RunOutcome::Changed) => source = output.into(),
+                Err(error) if error.kind.is_transient() || error.kind == ErrorKind::Cancelled => {
+                    return Err(error);
+                }
+                Ok(RunOutcome::Dropped) | Err(_) => return Ok(Bytes::new()),
+            }
+        }
+        Ok(source)
     }
 }

@@ -5,7 +5,7 @@ use dunlin_core::{Error, ErrorKind, Result, Timestamp, convert_to_nanoseconds, f
 use dunlin_json::JsonWriter;
 use dunlin_pattern::{Captures, WorkBudget};
 
-use crate::document::{Document, Metadata, check_length, create_field_error};
+use crate::document::{Document, Metadata, check_length, create_field_error, create_unknown_field_error};
 use crate::path::{Path, Root};
 use crate::pipeline::{Operation, Pipeline, PipelineSet, Processor};
 use crate::processors::SourceField;
@@ -15,12 +15,18 @@ use crate::value::Value;
 const MAX_NESTING_DEPTH: usize = 64;
 const STEPS_PER_PROCESSOR: usize = 16;
 const STEPS_PER_FAILURE: usize = 256;
+/// `json` is absent, since a redaction of one of its results would miss the unparsed text.
+const EXTRACTING_PROCESSORS: [&str; 8] =
+    ["convert", "csv", "date", "dissect", "grok", "kv", "uri_parts", "user_agent"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DocumentKind {
     Whole,
     /// The `doc` of an update. A processor skips a field that it lacks, so that it changes no other stored field.
     Partial,
+    /// A pipeline has failed on it, and runs again for its redactions. The failure of one of `EXTRACTING_PROCESSORS` is
+    /// ignored, and the fields that it would have set are missing as in a partial document.
+    Failed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,7 +60,7 @@ pub enum TraceStatus {
 
 /// Holds the buffers that the documents of one request share.
 pub struct PipelineRunner<'a> {
-    pipelines: &'a PipelineSet,
+    pub(crate) pipelines: &'a PipelineSet,
     /// `_ingest.timestamp`.
     timestamp: String,
     current_year: i16,
@@ -77,6 +83,7 @@ impl From<Error> for Interruption<'_> {
 
 struct Execution<'a> {
     document: Document<'a>,
+    kind: DocumentKind,
     pipelines: &'a PipelineSet,
     /// The pipelines that `pipeline` processors have entered.
     active_names: Vec<&'a str>,
@@ -167,12 +174,19 @@ impl<'a> PipelineRunner<'a> {
             budget: &mut budget,
             captures: &mut self.captures,
             current_year: self.current_year,
-            is_partial: kind == DocumentKind::Partial,
+            is_partial: kind != DocumentKind::Whole,
+            uncopied_fields: Vec::new(),
             is_source_changed: false,
             added_bytes: 0,
         };
-        let mut execution =
-            Execution { document, pipelines: self.pipelines, active_names: Vec::new(), depth: 0, trace };
+        let mut execution = Execution {
+            document,
+            kind,
+            pipelines: self.pipelines,
+            active_names: Vec::new(),
+            depth: 0,
+            trace,
+        };
         let result = match execution.run_pipeline(pipeline) {
             Ok(()) => execution
                 .document
@@ -204,7 +218,7 @@ fn describe_document(document: &Document) -> Vec<u8> {
 }
 
 fn is_catchable(error: &Error) -> bool {
-    matches!(error.kind, ErrorKind::InvalidArgument | ErrorKind::InvalidDocument)
+    matches!(error.kind, ErrorKind::InvalidArgument | ErrorKind::InvalidDocument | ErrorKind::PipelineMissing)
 }
 
 impl<'a> Execution<'a> {
@@ -288,7 +302,7 @@ impl<'a> Execution<'a> {
         let document = &mut self.document;
         document.budget.charge_steps(STEPS_PER_PROCESSOR)?;
         let is_applicable = match (&processor.operation, &processor.condition) {
-            (Operation::Drop, _) if document.is_partial => false,
+            (Operation::Drop, _) if self.kind == DocumentKind::Partial => false,
             (_, Some(condition)) => condition.is_satisfied(document)?,
             (_, None) => true,
         };
@@ -296,12 +310,26 @@ impl<'a> Execution<'a> {
             return Ok(self.record_status(processor, TraceStatus::Skipped)?);
         }
         match &processor.operation {
-            Operation::Transform(transform) => transform.transform_document(document)?,
+            Operation::Transform(transform) => match transform.transform_document(document) {
+                Err(error)
+                    if self.kind == DocumentKind::Failed
+                        && is_catchable(&error)
+                        && processor.on_failure.is_empty()
+                        && EXTRACTING_PROCESSORS.contains(&processor.type_name.as_str()) => {}
+                result => result?,
+            },
             Operation::Drop => {
                 self.record_status(processor, TraceStatus::Dropped)?;
                 return Err(Interruption::Drop);
             }
-            Operation::ForEach { source, processor: inner } => {
+            Operation::ForEach { source, processor: inner, changes_other_fields } => {
+                let name = source.name.get_template();
+                if *changes_other_fields && document.is_partial {
+                    let rendered_name = name.render_text(document)?;
+                    if document.is_unknown_variable(rendered_name)? {
+                        return Err(create_unknown_field_error(name.get_source()).into());
+                    }
+                }
                 let trace = self.trace.take();
                 let result = self.run_for_each(source, std::slice::from_ref(inner));
                 self.trace = trace;

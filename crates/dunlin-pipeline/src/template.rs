@@ -5,7 +5,7 @@ use std::ops::Range;
 use dunlin_core::Result;
 use dunlin_json::{JsonWriter, Node};
 
-use crate::document::Document;
+use crate::document::{Document, create_unknown_field_error};
 use crate::value::Value;
 
 #[derive(Clone, Debug)]
@@ -53,6 +53,10 @@ impl Template {
         self.variables.is_empty().then_some(&self.source)
     }
 
+    pub fn list_variables(&self) -> impl Iterator<Item = &str> {
+        self.variables.iter().map(|variable| variable.name.as_str())
+    }
+
     #[inline]
     pub fn render_text<'a>(&'a self, document: &mut Document<'a>) -> Result<&'a str> {
         if self.variables.is_empty() { Ok(&self.source) } else { self.render_variables(document) }
@@ -62,6 +66,9 @@ impl Template {
         let (mut output, mut position) = (String::new(), 0);
         for Variable { range, name, is_escaped } in &self.variables {
             output += &self.source[std::mem::replace(&mut position, range.end)..range.start];
+            if document.is_unknown_variable(name)? {
+                return Err(create_unknown_field_error(name));
+            }
             let text = match document.find_variable(name)? {
                 None | Some(Value::Null) => continue,
                 Some(Value::Array(elements)) => {
@@ -110,6 +117,18 @@ impl ValueTemplate {
                 Self::Object(node.read_members()?.into_iter().map(read_member).collect::<Result<_>>()?)
             }
         })
+    }
+
+    pub fn collect_variables<'a>(&'a self, names: &mut Vec<&'a str>) {
+        match self {
+            Self::Null | Self::Boolean(_) | Self::Number(_) => {}
+            Self::String(template) => names.extend(template.list_variables()),
+            Self::Array(elements) => elements.iter().for_each(|element| element.collect_variables(names)),
+            Self::Object(members) => members.iter().for_each(|(key, value)| {
+                names.extend(key.list_variables());
+                value.collect_variables(names);
+            }),
+        }
     }
 
     pub fn render_value<'a>(&'a self, document: &mut Document<'a>) -> Result<Value<'a>> {

@@ -29,6 +29,8 @@ pub struct BulkWrite {
     pub min_timeout: std::time::Duration,
     /// By target, `Mapping::hash_pipelines` of the pipelines that its items have passed. A target past its end has passed none.
     pub applied_pipelines: Vec<u64>,
+    /// If the router itself refuses an item before it has sent any, the others fail with [`WITHHELD_KIND`].
+    pub stops_at_refusal: bool,
 }
 
 impl BulkWrite {
@@ -71,7 +73,7 @@ pub struct BulkOutcome {
     /// The index of each target; `None` if it could not be resolved or had no valid item. After them come the
     /// indexes that a target resolved to earlier in the write.
     pub indexes: Vec<Option<Arc<IndexMetadata>>>,
-    /// In the order of the items. The only transient error is that of [`Self::create_unprocessed`].
+    /// In the order of the items. The only transient error is [`UNPROCESSED_KIND`].
     pub items: Vec<Result<WrittenDocument>>,
     pub session: SessionToken,
 }
@@ -84,19 +86,17 @@ pub struct WrittenDocument {
     pub receipt: WriteReceipt,
 }
 
-/// The outcome of an item that was not sent, since an index of the write has other pipelines than the applied ones.
+/// For an item that was not sent, since an index of the write has other pipelines than the applied ones.
+pub const UNPROCESSED_KIND: ErrorKind = ErrorKind::StaleCatalog;
 pub(crate) const UNPROCESSED: Result<WrittenDocument> =
-    Err(Error { kind: ErrorKind::StaleCatalog, message: String::new() });
+    Err(Error { kind: UNPROCESSED_KIND, message: String::new() });
+/// For a valid item that was not sent. See [`BulkWrite::stops_at_refusal`].
+pub const WITHHELD_KIND: ErrorKind = ErrorKind::Preempted;
 
 impl BulkOutcome {
     /// Every item still has to pass the pipelines of its index.
     pub fn create_unprocessed(item_count: usize) -> Self {
         Self { indexes: Vec::new(), items: vec![UNPROCESSED; item_count], session: SessionToken::default() }
-    }
-
-    pub fn list_unprocessed_items(&self) -> Vec<usize> {
-        let is_unprocessed = |&index: &usize| matches!(&self.items[index], Err(error) if error.kind == ErrorKind::StaleCatalog);
-        (0..self.items.len()).filter(is_unprocessed).collect()
     }
 }
 

@@ -27,7 +27,10 @@ use dunlin_catalog::CatalogClient;
 use dunlin_cluster::Membership;
 use dunlin_core::Environment;
 pub use get::{GetItem, GetOutcome, GetResult};
-pub use item::{BulkOutcome, BulkWrite, ItemAction, TargetName, WriteItem, WrittenDocument};
+pub use item::{
+    BulkOutcome, BulkWrite, ItemAction, TargetName, UNPROCESSED_KIND, WITHHELD_KIND, WriteItem,
+    WrittenDocument,
+};
 pub use shards::ShardReport;
 pub use strict_fields::StrictFields;
 use tokio::sync::Semaphore;

@@ -17,7 +17,7 @@ use futures::future::{join_all, try_join_all};
 use crate::admission::has_many_deletes;
 use crate::batch::{BatchPlan, MAX_BATCH_OPERATION_COUNT, PlanOutcome, PlannedItem};
 use crate::delivery::Delivery;
-use crate::item::UNPROCESSED;
+use crate::item::{UNPROCESSED, WITHHELD_KIND};
 use crate::linked_targets::LinkedTargets;
 use crate::shard_choice::choose_shard;
 use crate::strict_fields::StrictFields;
@@ -117,6 +117,17 @@ impl WriteProgress<'_> {
         self.check_order()?;
         unsent_items.into_iter().for_each(|item_index| self.outcomes[item_index] = Some(UNPROCESSED));
         Ok(true)
+    }
+
+    /// Applies `BulkWrite::stops_at_refusal`. Returns whether every item has an outcome.
+    fn withhold_valid_items(&mut self) -> bool {
+        let must_stop = self.write.stops_at_refusal
+            && !self.may_have_written
+            && self.outcomes.iter().any(Option::is_some);
+        for outcome in self.outcomes.iter_mut().take_while(|_| must_stop) {
+            outcome.get_or_insert_with(|| Err(Error::new(WITHHELD_KIND, "")));
+        }
+        must_stop
     }
 
     fn check_order(&self) -> Result<()> {
@@ -334,6 +345,9 @@ impl Router {
                 }
                 Ok(plans)
             })?;
+            if progress.withhold_valid_items() {
+                return Ok(());
+            }
             is_admitted |= plans.len() > 1 || progress.may_have_written;
             try_join_all(plans.keys().map(|&shard| self.wait_for_gate(shard, gate_deadline))).await?;
 

@@ -173,8 +173,10 @@ impl Api {
         );
         demand.record_offer(offered_bytes);
         let record_outcome = |error: Option<&Error>| {
-            if error.is_none_or(|error| !error.kind.is_transient() || error.kind == ErrorKind::QuotaExceeded)
-            {
+            if error.is_none_or(|error| {
+                !error.kind.is_transient()
+                    || matches!(error.kind, ErrorKind::QuotaExceeded | ErrorKind::WriteBlocked)
+            }) {
                 demand.record_completion(offered_bytes);
             }
         };
@@ -308,7 +310,7 @@ impl Api {
 pub(crate) fn compute_refusal_delay(error: &Error, body_length: u64) -> Duration {
     let min_delay = match error.kind {
         ErrorKind::Overloaded => OVERLOAD_REFUSAL_DELAY,
-        ErrorKind::QuotaExceeded => QUOTA_REFUSAL_DELAY,
+        ErrorKind::QuotaExceeded | ErrorKind::WriteBlocked => QUOTA_REFUSAL_DELAY,
         _ => Duration::ZERO,
     };
     Duration::from_secs_f64(body_length as f64 / REFUSED_BYTES_PER_SECOND).clamp(min_delay, MAX_REFUSAL_DELAY)

@@ -15,7 +15,7 @@ use jiter::{Jiter, Peek};
 use serde_json::value::RawValue;
 
 use super::non_finite::quote_non_finite_numbers;
-use super::pipeline_step::PipelineStep;
+use super::staged_item::PipelineStep;
 use crate::transport::Request;
 
 use crate::transport::response::create_validation_error;

@@ -9,8 +9,7 @@ use dunlin_dsl::json::{JsonWriter, trim_body};
 use dunlin_segment::list_first_raw_members;
 
 use super::action::{Action, ActionKind};
-use super::invalid_lines::repair_body;
-use super::plan::{CompletedWrite, WritePlan, reserve_write_memory};
+use super::plan::{CompletedWrite, WritePlan, repair_body, reserve_write_memory};
 use super::receipt::{ReceiptFormat, write_failure};
 use crate::transport::response::create_validation_error;
 use crate::transport::{Reply, Request};
@@ -21,7 +20,7 @@ const MAX_UNRESERVED_BYTES: usize = 6 << 20;
 const RESPONSE_BYTES_PER_ITEM: usize = 224;
 
 pub(crate) async fn serve_bulk(request: &Request<'_>) -> Result<Reply> {
-    let (body, now) = (repair_body(request, request.body.clone()), request.get_wall_time());
+    let ((body, _memory), now) = (repair_body(request, request.body.clone())?, request.get_wall_time());
     let defaults = Action::read_url(request, ActionKind::Index)?;
     let count_actions = || memchr::memchr_iter(b'\n', &body).count() / 2;
     let parse_memory = (body.len() > MAX_UNRESERVED_BYTES)

@@ -5,32 +5,45 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use dunlin_core::limits::{MAX_BODY_BYTES, MAX_DOCUMENT_BYTES, MAX_INDEX_NAME_BYTES};
-use dunlin_core::{Error, ErrorKind, MemoryBudget, MemoryReservation, Result, Timestamp, format_error};
+use dunlin_core::limits::{MAX_DOCUMENT_BYTES, MAX_INDEX_NAME_BYTES};
+use dunlin_core::{
+    Error, ErrorKind, MemoryBudget, MemoryReservation, Result, Timestamp, convert_to_nanoseconds,
+    format_error,
+};
 use dunlin_dsl::json::{DocumentCursor, JsonWriter};
+use http::HeaderValue;
 use jiff::fmt::temporal::DateTimePrinter;
 
 use super::action::{Action, ActionKind};
-use super::plan::{CompletedWrite, WritePlan, estimate_write_memory};
+use super::plan::{CompletedWrite, WritePlan, check_total_length, estimate_write_memory};
+use super::text::{decode_text, measure_decoded_length};
 use crate::transport::Request;
-use crate::transport::response::get_error_status;
 use crate::transport::server::MAX_INLINE_BYTES;
 
 const PREFIX_HEADER: &str = "x-dunlin-index-prefix";
+pub(super) const TENANT_HEADER: &str = "x-scope-orgid";
 const DEFAULT_PREFIX: &str = "logs-";
 pub(super) const UNKNOWN_SERVICE: &str = "unknown_service";
 /// A conversion that needs less memory is covered only once its plan is executed.
 const MAX_UNRESERVED_BYTES: usize = 4 << 20;
 /// Of the buffers that consecutive documents share.
 const MAX_BUFFER_BYTES: usize = 256 << 10;
+const MAX_DETECTED_AGE: Duration = Duration::from_hours(20 * 365 * 24);
 
 pub(crate) struct Conversion {
+    pub(super) now: Timestamp,
     pub(super) index_prefix: String,
+    /// A line with an invalid member is stored as far as it is valid.
+    pub(super) repairs_invalid_lines: bool,
     plan: WritePlan,
     buffer: BytesMut,
     body_bytes: usize,
+    /// Of the decoded copies of the body.
+    copied_bytes: usize,
+    line_buffer_bytes: usize,
     /// With the tenant.
     budget: Option<(Arc<MemoryBudget>, u64)>,
     memory: Option<MemoryReservation>,
@@ -44,10 +57,14 @@ impl Conversion {
     /// With the default options, and without a memory budget.
     pub fn new(now: Timestamp) -> Self {
         Self {
+            now,
             index_prefix: DEFAULT_PREFIX.to_owned(),
             plan: WritePlan::new(now),
             buffer: BytesMut::new(),
+            repairs_invalid_lines: false,
             body_bytes: 0,
+            copied_bytes: 0,
+            line_buffer_bytes: 0,
             budget: None,
             memory: None,
             covered_bytes: MAX_UNRESERVED_BYTES,
@@ -66,10 +83,26 @@ impl Conversion {
                 .unwrap_or(DEFAULT_PREFIX)
                 .to_owned(),
             budget: Some((request.api.environment.get_memory_budget().clone(), request.get_tenant())),
+            repairs_invalid_lines: request.write_policy.repairs_invalid_lines,
             body_bytes: request.body.len(),
             is_inline,
             ..Self::new(request.get_wall_time())
         })
+    }
+
+    /// Appends the value of `TENANT_HEADER` and a hyphen to the index prefix.
+    pub(super) fn select_tenant(&mut self, header: Option<&HeaderValue>) -> Result<()> {
+        let Some(tenant) = header.map(HeaderValue::as_bytes).filter(|tenant| !tenant.is_empty()) else {
+            return Ok(());
+        };
+        self.index_prefix = format!("{}{}-", self.index_prefix, encode_tenant(tenant));
+        if self.index_prefix.len() < MAX_INDEX_NAME_BYTES {
+            return Ok(());
+        }
+        Err(format_error!(
+            InvalidIndexName,
+            "the index prefix and [{TENANT_HEADER}] exceed the limit of {MAX_INDEX_NAME_BYTES} bytes for an index name"
+        ))
     }
 
     pub fn into_plan(self) -> WritePlan {
@@ -78,19 +111,39 @@ impl Conversion {
 
     /// Fails with `BodyTooLarge` unless the request may have `byte_count` more bytes of documents.
     pub(super) fn check_total_length(&self, byte_count: usize) -> Result<()> {
-        if self.plan.converted_bytes + byte_count <= MAX_BODY_BYTES {
+        check_total_length(self.plan.converted_bytes + byte_count)
+    }
+
+    /// Covers the buffers in which one line is converted, before they grow to `byte_count`.
+    pub(super) fn reserve_line_buffers(&mut self, byte_count: usize) -> Result<()> {
+        if byte_count <= self.line_buffer_bytes {
             return Ok(());
         }
-        Err(format_error!(
-            BodyTooLarge,
-            "the request's documents exceed the limit of {MAX_BODY_BYTES} bytes; send smaller batches"
-        ))
+        self.line_buffer_bytes = byte_count;
+        self.reserve_memory()
+    }
+
+    /// Covers a decoded form of the body that has `byte_count` bytes.
+    pub(super) fn reserve_body_copy(&mut self, byte_count: usize) -> Result<()> {
+        self.copied_bytes += byte_count;
+        self.reserve_memory()
+    }
+
+    /// As `decode_text`, within the limits of a body and of the memory budget.
+    pub(super) fn decode_body<'a>(&mut self, body: &'a [u8]) -> Result<Cow<'a, str>> {
+        if let Ok(text) = str::from_utf8(body) {
+            return Ok(text.into());
+        }
+        let byte_count = measure_decoded_length(body);
+        check_total_length(byte_count)?;
+        self.reserve_body_copy(byte_count)?;
+        Ok(decode_text(body))
     }
 
     /// Adds the concatenation of `parts`. Fails only if the whole request must.
     pub(super) fn add_document(&mut self, index_name: &str, parts: &[&[u8]]) -> Result<()> {
         let byte_count = parts.iter().map(|part| part.len()).sum();
-        if let Err(error) = check_document_length(byte_count) {
+        if let Err(error) = self.check_line_length(byte_count) {
             return self.add_failure(error);
         }
         self.check_total_length(byte_count)?;
@@ -101,19 +154,28 @@ impl Conversion {
                 BytesMut::with_capacity(self.plan.converted_bytes.min(MAX_BUFFER_BYTES).max(byte_count));
         }
         parts.iter().for_each(|part| self.buffer.extend_from_slice(part));
-        let action = Action { kind: ActionKind::Create, index: Some(index_name.into()), ..Action::default() };
+        let (index, is_repairable) = (Some(index_name.into()), self.repairs_invalid_lines);
+        let action = Action { kind: ActionKind::Create, index, is_repairable, ..Action::default() };
         self.plan.add_action(action, self.buffer.split().freeze())
+    }
+
+    /// A repair splits a line that is too long.
+    pub(super) fn check_line_length(&self, byte_count: usize) -> Result<()> {
+        if self.repairs_invalid_lines { Ok(()) } else { check_document_length(byte_count) }
     }
 
     /// Counts a line that cannot be stored because of `error`.
     pub(super) fn add_failure(&mut self, error: Error) -> Result<()> {
         self.reserve_memory()?;
+        let error = Error { kind: ErrorKind::InvalidDocument, ..error };
         self.plan.add_action(Action { error: Some(Box::new(error)), ..Action::default() }, Bytes::new())
     }
 
     fn reserve_memory(&mut self) -> Result<()> {
         let byte_count =
-            estimate_write_memory(self.body_bytes, self.plan.converted_bytes, self.plan.get_action_count());
+            estimate_write_memory(self.body_bytes, self.plan.converted_bytes, self.plan.get_action_count())
+                + self.copied_bytes
+                + self.line_buffer_bytes;
         if let Some((budget, tenant)) = self.budget.as_ref().filter(|_| byte_count > self.covered_bytes) {
             if self.is_inline {
                 return Err(format_error!(Preempted, "the conversion is too large for an I/O thread"));
@@ -145,18 +207,6 @@ pub(super) async fn write_converted_body(
     conversion?.into_plan().execute(request).await
 }
 
-/// For a protocol without a partial success. Fails if any line did, with the error that has the highest status.
-pub(super) fn check_all_stored(completed: &CompletedWrite) -> Result<()> {
-    if !completed.has_errors() {
-        return Ok(());
-    }
-    let (failure_count, line_count) = (completed.list_errors().count(), completed.get_action_count());
-    let error = completed.list_errors().min_by_key(|error| std::cmp::Reverse(get_error_status(error)));
-    error.map_or(Ok(()), |error| {
-        Err(error.clone().add_context(format_args!("{failure_count} of {line_count} lines were not stored")))
-    })
-}
-
 pub(super) fn check_document_length(byte_count: usize) -> Result<()> {
     if byte_count <= MAX_DOCUMENT_BYTES {
         return Ok(());
@@ -178,15 +228,35 @@ pub(super) fn format_index_name(prefix: &str, name: &str) -> String {
     name
 }
 
+/// Distinct tenants get distinct names. None has a hyphen, so the pattern `logs-TENANT-*` matches no other tenant.
+fn encode_tenant(tenant: &[u8]) -> String {
+    let escape_bytes = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("={byte:02x}")));
+    let encode_character = |character: char| match character {
+        '-' => "~".to_owned(),
+        '_' | '.' => character.to_string(),
+        _ if character.is_alphanumeric() && character.to_lowercase().eq([character]) => character.to_string(),
+        _ => escape_bytes(character.to_string().as_bytes()),
+    };
+    let chunks = tenant.utf8_chunks();
+    chunks
+        .flat_map(|chunk| chunk.valid().chars().map(encode_character).chain([escape_bytes(chunk.invalid())]))
+        .collect()
+}
+
 pub(super) fn write_time_member(json: &mut JsonWriter, key: &str, time: jiff::Timestamp) {
     json.write_key(key).write_raw("\"");
     DateTimePrinter::new().print_timestamp(&time, &mut *json.output).expect("writing to a Vec cannot fail");
     json.write_raw("\"");
 }
 
-/// As `String::from_utf8_lossy`, which is several times slower on valid text.
-pub(super) fn decode_text(bytes: &[u8]) -> Cow<'_, str> {
-    str::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Cow::Borrowed)
+/// For a time that its protocol defines in nanoseconds. Some senders give seconds, milliseconds or microseconds, which
+/// are recognized if that puts the time within `MAX_DETECTED_AGE` of `now`, and not in early 1970.
+pub(super) fn convert_epoch_time(number: i128, now: Timestamp) -> Option<jiff::Timestamp> {
+    let (now, max_age) = (convert_to_nanoseconds(now), MAX_DETECTED_AGE.as_nanos() as i128);
+    let is_recent = |nanoseconds: &i128| (nanoseconds - now).abs() < max_age;
+    let nanoseconds =
+        [1, 1_000, 1_000_000, 1_000_000_000].map(|factor| number * factor).into_iter().find(is_recent);
+    jiff::Timestamp::from_nanosecond(nanoseconds.unwrap_or(number)).ok()
 }
 
 /// `read_member` consumes the value of each member that is not `null`. No error quotes a value, since a pipeline

@@ -5,8 +5,8 @@ use dunlin_dsl::json::{JsonWriter, trim_body};
 use http::StatusCode;
 
 use super::action::{Action, ActionKind};
-use super::invalid_lines::repair_body;
-use super::plan::{WritePlan, is_failure};
+use super::outcomes::is_failure;
+use super::plan::{WritePlan, repair_body};
 use super::receipt::{ReceiptFormat, write_failure};
 use crate::transport::{Reply, Request};
 
@@ -52,10 +52,10 @@ pub(crate) async fn serve_delete(request: &Request<'_>) -> Result<Reply> {
 }
 
 async fn serve_write(request: &Request<'_>, kind: ActionKind) -> Result<Reply> {
-    let source = if kind == ActionKind::Delete {
+    let (source, _memory) = if kind == ActionKind::Delete {
         Default::default()
     } else {
-        repair_body(request, request.require_body()?)
+        repair_body(request, request.require_body()?)?
     };
     let mut plan = WritePlan::new(request.get_wall_time());
     plan.add_action(Action::read_url(request, kind)?, source)?;

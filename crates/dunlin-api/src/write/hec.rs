@@ -2,15 +2,15 @@
 
 use bytes::Bytes;
 use dunlin_core::limits::MAX_INDEX_NAME_BYTES;
-use dunlin_core::{Result, convert_to_nanoseconds, format_error};
+use dunlin_core::{ErrorKind, Result, convert_to_nanoseconds, format_error};
 use dunlin_dsl::json::{DocumentCursor, JsonWriter, trim_body};
 use serde_json::value::RawValue;
 
 use super::conversion::{
-    Conversion, check_all_stored, check_document_length, decode_text, format_index_name, read_members,
-    read_value_text, write_converted_body, write_time_member,
+    Conversion, format_index_name, read_members, read_value_text, write_converted_body, write_time_member,
 };
 use super::non_finite::quote_non_finite_numbers;
+use super::text::{decode_text, measure_escaped_length};
 use crate::status::cluster::serve_readiness;
 use crate::transport::{Reply, Request};
 
@@ -20,6 +20,8 @@ pub(crate) const METADATA_NAMES: [&str; 5] = ["index", "time", "host", "source",
 const DEFAULT_INDEX: &str = "hec";
 /// `parse_timestamp` reads a smaller number as milliseconds.
 const MIN_DETECTED_SECONDS: f64 = 1e8;
+/// The buffers of a raw line up to this length need no reservation.
+const MAX_UNMEASURED_LINE_BYTES: usize = 64 << 10;
 
 /// The JSON text for each of `METADATA_NAMES`.
 type Metadata<T> = [Option<T>; METADATA_NAMES.len()];
@@ -74,7 +76,9 @@ async fn store_body(
         METADATA_NAMES.map(|name| Some(serde_json::Value::from(request.find_parameter(name)?).to_string()));
     let completed =
         write_converted_body(request, move |body, conversion| convert_body(body, &defaults, conversion));
-    check_all_stored(&completed.await?)?;
+    if let Some(failures) = completed.await?.find_line_failures() {
+        return Err(failures.into_error(&[ErrorKind::Forbidden]));
+    }
     Ok(Reply::from_json_bytes(br#"{"text":"Success","code":0}"#.into()))
 }
 
@@ -84,11 +88,18 @@ pub(crate) fn convert_events(
     defaults: &Metadata<String>,
     conversion: &mut Conversion,
 ) -> Result<()> {
-    let body = quote_non_finite_numbers(body);
-    let (text, mut writer) = (decode_text(trim_body(&body)), EventWriter::new(conversion));
+    // A quoted number takes up to half as much again.
+    conversion.reserve_line_buffers(body.len() * 3 / 2)?;
+    let (sent_length, body) = (body.len(), quote_non_finite_numbers(body));
+    if body.len() > sent_length {
+        conversion.reserve_body_copy(body.len())?;
+    }
+    let (text, mut writer) = (conversion.decode_body(trim_body(&body))?, EventWriter::new(conversion));
     for value in serde_json::Deserializer::from_str(&text).into_iter::<&RawValue>() {
         let value = value
             .map_err(|error| format_error!(Parsing, "the body is not a sequence of JSON events: {error}"))?;
+        // An unescaped key, its copy in the envelope, and the document.
+        writer.conversion.reserve_line_buffers(3 * value.get().len())?;
         let cursor = &mut DocumentCursor::from_text(value.get());
         if cursor.peek_byte() == b'[' {
             cursor.enter_container();
@@ -105,12 +116,13 @@ pub(crate) fn convert_raw_lines(
     defaults: &Metadata<String>,
     conversion: &mut Conversion,
 ) -> Result<()> {
-    let (metadata, text) = (defaults.each_ref().map(Option::as_deref), decode_text(&body));
+    let (metadata, text) = (defaults.each_ref().map(Option::as_deref), conversion.decode_body(&body)?);
     let (mut writer, mut event) = (EventWriter::new(conversion), Vec::new());
     for line in text.trim_start_matches('\u{feff}').lines().filter(|line| !line.trim_ascii().is_empty()) {
-        if let Err(error) = check_document_length(line.len()) {
-            writer.conversion.add_failure(error)?;
-            continue;
+        if line.len() > MAX_UNMEASURED_LINE_BYTES {
+            let byte_count = measure_escaped_length(line.as_bytes());
+            writer.conversion.check_total_length(byte_count)?;
+            writer.conversion.reserve_line_buffers(2 * byte_count)?;
         }
         event.clear();
         JsonWriter { output: &mut event }.write_string(line);
@@ -151,7 +163,11 @@ impl<'a> EventWriter<'a> {
     }
 
     fn add_event(&mut self, envelope: &Envelope) -> Result<()> {
-        let [index_text, ..] = envelope.metadata;
+        let [index_text, .., source_type] = envelope.metadata;
+        // The OpenTelemetry Collector does not start unless its heartbeat, which is no log line, succeeds.
+        if (index_text, source_type) == (Some(r#""_internal""#), Some(r#""heartbeat""#)) {
+            return Ok(());
+        }
         if self.index_name.is_empty() || index_text != self.index_text.as_deref() {
             self.index_text = index_text.map(str::to_owned);
             self.index_name =
@@ -161,22 +177,25 @@ impl<'a> EventWriter<'a> {
                 };
         }
         self.document.clear();
-        match write_document(&mut JsonWriter { output: &mut self.document }, envelope) {
-            Ok(()) => self.conversion.add_document(&self.index_name, &[&self.document]),
-            Err(error) => self.conversion.add_failure(error),
+        write_document(&mut JsonWriter { output: &mut self.document }, envelope);
+        if envelope.event.is_none() && self.document == b"{}" {
+            return Ok(());
         }
+        self.conversion.add_document(&self.index_name, &[&self.document])
     }
 }
 
-fn write_document(json: &mut JsonWriter, envelope: &Envelope) -> Result<()> {
-    let event = envelope.event.ok_or_else(|| format_error!(InvalidDocument, "[event] is missing"))?;
-    check_document_length(event.len())?;
-    let [_, time, host, source, source_type] = envelope.metadata;
+/// syslog-ng omits the `event` of an empty message.
+fn write_document(json: &mut JsonWriter, envelope: &Envelope) {
+    let (event, [_, time_text, host, source, source_type]) =
+        (envelope.event.unwrap_or("{}"), envelope.metadata);
+    let time = time_text.and_then(parse_event_time);
     json.write_raw("{");
     if let Some(time) = time {
-        write_time_member(json, "@timestamp", parse_event_time(time)?);
+        write_time_member(json, "@timestamp", time);
     }
     let members = [
+        ("invalid_time", time_text.filter(|_| time.is_none()).unwrap_or_default().as_bytes()),
         ("host", host.unwrap_or_default().as_bytes()),
         ("source", source.unwrap_or_default().as_bytes()),
         ("sourcetype", source_type.unwrap_or_default().as_bytes()),
@@ -200,19 +219,16 @@ fn write_document(json: &mut JsonWriter, envelope: &Envelope) -> Result<()> {
         json.write_key("message").write_raw(event);
     }
     json.write_raw("}");
-    Ok(())
 }
 
 /// Epoch seconds, or any other spelling that `@timestamp` may have.
-fn parse_event_time(json_text: &str) -> Result<jiff::Timestamp> {
+fn parse_event_time(json_text: &str) -> Option<jiff::Timestamp> {
     let text = read_value_text(&mut DocumentCursor::from_text(json_text));
     let nanoseconds = match text.parse::<f64>() {
         Ok(seconds) if seconds.abs() < MIN_DETECTED_SECONDS => Some((seconds * 1e6).round() as i128 * 1_000),
         _ => dunlin_segment::parse_timestamp(&text).map(convert_to_nanoseconds),
     };
-    nanoseconds
-        .and_then(|nanoseconds| jiff::Timestamp::from_nanosecond(nanoseconds).ok())
-        .ok_or_else(|| format_error!(InvalidDocument, "[time] is neither epoch seconds nor a date"))
+    jiff::Timestamp::from_nanosecond(nanoseconds?).ok()
 }
 
 #[cfg(test)]
@@ -234,13 +250,14 @@ mod tests {
                 r#"{"event":{"host":"a","source":"b"},"host":"c","fields":{"d":1},"e":2,"f":3}"#,
                 &[r#"{"host":"c","fields":{"d":1},"envelope":{"e":2,"f":3},"event.host":"a","source":"b"}"#],
             ),
+            (r#"{"event":"HEC heartbeat","index":"_internal","sourcetype":"heartbeat"}"#, &[]),
             (
                 r#"{"time":1.5,"event":{"@timestamp":"a"}}"#,
                 &[r#"{"@timestamp":"1970-01-01T00:00:01.5Z","event.@timestamp":"a"}"#],
             ),
             (
-                r#"{"host":"a"}{"event":"b","time":"soon"}{"event":"c","time":"","host":null}"#,
-                &[r#"{"message":"c"}"#],
+                r#"{}{"host":"a"}{"event":"b","time":"soon"}{"event":"c","time":"","host":null}"#,
+                &[r#"{"host":"a"}"#, r#"{"invalid_time":"soon","message":"b"}"#, r#"{"message":"c"}"#],
             ),
         ] {
             let mut conversion = Conversion::new(0);

@@ -3,70 +3,26 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{Error, ErrorKind, Result, format_error};
+use dunlin_core::{Error, ErrorKind, MemoryBudget, Result, format_error};
 use dunlin_pipeline::{DocumentKind, Metadata, PipelineRunner, PipelineSet, RunOutcome};
 use dunlin_router::{ItemAction, WriteItem};
 use dunlin_schema::IndexPipelines;
 
-use super::invalid_lines::{escape_control_characters, is_repairable};
-
-/// The next pipeline of an item.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) enum PipelineStep {
-    /// The `default_pipeline` of its index.
-    #[default]
-    Default,
-    /// The request's, which replaces that one.
-    Named(Arc<str>),
-    /// The `final_pipeline` of its index.
-    Final,
-    Finished,
-    /// A pipeline failed, and none of the item's remaining pipelines could have removed any of its text.
-    Failed,
-    /// A pipeline failed or dropped the item, and its source must never be stored.
-    Stopped,
-}
-
-impl PipelineStep {
-    /// For the `pipeline` of a URL or an action line.
-    pub fn from_name(name: &str) -> Self {
-        match name {
-            "" => Self::Default,
-            "_none" => Self::Final,
-            _ => Self::Named(name.into()),
-        }
-    }
-}
-
-pub(super) struct StagedItem {
-    pub item: WriteItem,
-    pub step: PipelineStep,
-    pub error: Option<Error>,
-    /// Becomes `error` once the item's remaining pipelines have been checked for removals.
-    failure: Option<Error>,
-    /// A pipeline has set `_index` to this name, which is not authorized yet.
-    pub new_target: Option<String>,
-    /// A pipeline has changed `_id`, which is not authorized yet.
-    pub has_new_id: bool,
-}
+use super::invalid_lines::escape_control_characters;
+use super::outcomes::Cause;
+use super::staged_item::{PipelineStep, StagedItem};
 
 pub(super) struct StepRunner<'a> {
     pub pipelines: &'a PipelineSet,
     pub runner: PipelineRunner<'a>,
     pub output: Vec<u8>,
-    /// The sender reads no item errors. A missing pipeline then fails the request, and not its item.
-    pub repairs_invalid_lines: bool,
+    pub budget: &'a Arc<MemoryBudget>,
+    pub tenant: u64,
 }
 
-impl StagedItem {
-    pub fn new(item: WriteItem, step: PipelineStep) -> Self {
-        let step = if matches!(item.action, ItemAction::Delete) { PipelineStep::Finished } else { step };
-        Self { item, step, error: None, failure: None, new_target: None, has_new_id: false }
-    }
-
-    pub fn is_pending(&self) -> bool {
-        self.error.is_none() && self.step != PipelineStep::Finished
-    }
+/// Such an error is that of the request, and not of an item.
+fn is_interruption(error: &Error) -> bool {
+    error.kind.is_transient() || error.kind == ErrorKind::Cancelled
 }
 
 impl StepRunner<'_> {
@@ -86,57 +42,56 @@ impl StepRunner<'_> {
                 (_, None) => break,
             };
             staged.step = next_step;
-            let Some(name) = name else { continue };
-            let result = match staged.failure {
-                None => self.run_step(name, staged, target_name),
-                Some(_) => Ok(()),
-            };
-            match result
-                .or_else(|error| self.defer_failure(staged, error))
-                .and_then(|()| self.check_removals(name, staged))
-            {
-                Ok(()) => {}
-                Err(error) if error.kind.is_transient() || error.kind == ErrorKind::Cancelled => {
-                    return Err(error);
+            if let Some(name) = name.filter(|_| staged.invalid_line.is_none()) {
+                match self.run_step(name, staged, target_name) {
+                    Ok(()) => {}
+                    Err(error) if is_interruption(&error) => return Err(error),
+                    Err(error) => staged.repair_document(&error),
                 }
-                Err(error) if self.repairs_invalid_lines && !self.pipelines.has_pipeline(name) => {
-                    return Err(Error { kind: ErrorKind::Unavailable, ..error });
-                }
-                Err(error) => (staged.step, staged.error) = (PipelineStep::Stopped, Some(error)),
             }
-        }
-        if staged.step == PipelineStep::Finished && staged.failure.is_some() {
-            (staged.step, staged.error) = (PipelineStep::Failed, staged.failure.take());
+            if let Some(line) = &mut staged.invalid_line {
+                line.skipped_pipelines.extend(name.map(str::to_owned));
+            }
+            if staged.step == PipelineStep::Finished {
+                self.finish_item(staged, target_name)?;
+            }
         }
         Ok(())
     }
 
-    fn defer_failure(&self, staged: &mut StagedItem, error: Error) -> Result<()> {
-        let is_invalid = matches!(
-            error.kind,
-            ErrorKind::InvalidArgument | ErrorKind::InvalidDocument | ErrorKind::LimitExceeded
-        );
-        if !(is_invalid && self.repairs_invalid_lines && is_repairable(&staged.item)) {
-            return Err(error);
-        }
-        staged.failure = Some(error);
-        Ok(())
+    /// A document that needs more memory than a node has fails alone.
+    fn limit_memory<T>(&mut self, action: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        Ok(self.budget.create_reservation(self.tenant).run_step(|_| action(self))?.0)
     }
 
-    /// Returns the item's deferred failure if pipeline `name` could have removed any of its text.
-    fn check_removals(&self, name: &str, staged: &StagedItem) -> Result<()> {
-        match &staged.failure {
-            Some(error)
-                if self.pipelines.can_remove_text(name, &String::from_utf8_lossy(&staged.item.source))? =>
+    fn finish_item(&mut self, staged: &mut StagedItem, target_name: &str) -> Result<()> {
+        if let Some(line) = &staged.invalid_line {
+            let metadata = Metadata { index: target_name.into(), id: None };
+            let (names, source) = (&line.skipped_pipelines, std::mem::take(&mut staged.item.source));
+            match self
+                .limit_memory(|step_runner| step_runner.runner.redact_failed_source(names, source, &metadata))
             {
-                Err(error.clone())
+                Ok(source) => staged.item.source = source,
+                Err(error) if is_interruption(&error) => return Err(error),
+                Err(error) if Cause::from_error(&error) == Cause::Blocked => {
+                    staged.refuse_item(Cause::Blocked, error)
+                }
+                Err(_) => {}
             }
-            _ => Ok(()),
+        } else if staged.is_renamed && staged.is_source_changed() {
+            // The stored document could not tell a repeat from another line, since a pipeline may record the time.
+            staged.derive_id();
         }
+        Ok(())
     }
 
     fn run_step(&mut self, name: &str, staged: &mut StagedItem, target_name: &str) -> Result<()> {
         let WriteItem { action, id, source, .. } = &mut staged.item;
+        if staged.is_repairable
+            && let Some(escaped) = escape_control_characters(source)
+        {
+            *source = escaped;
+        }
         let mut metadata = Metadata { index: target_name.into(), id: id.as_deref().map(Into::into) };
         match action {
             ItemAction::Update { upsert: Some(upsert), .. } if upsert == source => {
@@ -176,20 +131,12 @@ impl StepRunner<'_> {
         kind: DocumentKind,
         metadata: &mut Metadata,
     ) -> Result<()> {
-        if self.repairs_invalid_lines
-            && let Some(escaped) = escape_control_characters(source)
-        {
-            *source = escaped;
-        }
         self.output.clear();
-        let outcome = self.runner.run_pipeline(
-            self.pipelines.get_pipeline(name)?,
-            source,
-            kind,
-            metadata,
-            &mut self.output,
-        );
-        match outcome.map_err(|error| error.add_context(format_args!("pipeline [{name}]")))? {
+        let run_pipeline = |Self { pipelines, runner, output, .. }: &mut Self| {
+            let outcome = runner.run_pipeline(pipelines.get_pipeline(name)?, source, kind, metadata, output);
+            outcome.map_err(|error| error.add_context(format_args!("pipeline [{name}]")))
+        };
+        match self.limit_memory(run_pipeline)? {
             RunOutcome::Unchanged => {}
             RunOutcome::Changed => *source = Bytes::copy_from_slice(&self.output),
             RunOutcome::Dropped => return Err(Error::new(ErrorKind::DocumentDropped, "")),

@@ -7,33 +7,32 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_catalog::AutoCreate;
-use dunlin_core::limits::{MAX_INDEX_NAME_BYTES, WRITE_TIMEOUT};
+use dunlin_core::limits::{MAX_BODY_BYTES, WRITE_TIMEOUT};
 use dunlin_core::{Error, ErrorKind, MemoryReservation, Result, Timestamp, format_error, hash_tenant};
 use dunlin_dsl::SourceFilter;
 use dunlin_protocol::{IndexMetadata, StoredDocument, WriteCondition};
 use dunlin_router::{BulkOutcome, BulkWrite, ItemAction, TargetName, WriteItem, WrittenDocument};
 
 use super::action::{Action, ActionKind};
-use super::invalid_lines::{find_authorized_repair, is_repairable, repair_action, store_invalid_lines};
-use super::metering::run_metered_write;
-use super::pipeline_step::PipelineStep;
-use super::processing::PipelinedWrite;
+use super::invalid_lines::{MAX_NAME_BYTES, is_repairable, is_valid_name, repair_id, repair_name};
+use super::outcomes::{LineFailures, create_blocked_error, is_failure};
+use super::processing::{PipelinedWrite, ProcessedWrite};
+use super::staged_item::PipelineStep;
+use super::staging::{MAX_TARGET_COUNT, create_target, is_append};
+use super::text::{decode_text, measure_decoded_length};
 use super::updated_sources::{SourceRequest, fetch_updated_sources};
 use super::write_index::{PIN_PARAMETER, apply_pin};
-use crate::index_names::evaluate_name;
 use crate::security::Privileges;
 use crate::transport::Request;
 use crate::transport::response::create_validation_error;
+use crate::transport::server::MAX_INLINE_BYTES;
 
 /// The memory of an action, its outcome and its part of the response, however short its lines are.
 const ACTION_BYTES: usize = 512;
 const MAX_ACTION_COUNT: usize = 1_000_000;
 const MAX_INLINE_ACTION_COUNT: usize = 32_768;
-pub(super) const MAX_TARGET_COUNT: usize = 100_000;
 /// A parsed pattern takes ten times the bytes of its JSON.
 const MAX_SOURCE_PATTERN_COUNT: usize = 4_000_000;
-/// Before date math is evaluated. Every item may repeat the name.
-pub(super) const MAX_NAME_BYTES: usize = MAX_INDEX_NAME_BYTES + 64;
 const ID_WINDOW_HEADER: &str = "x-dunlin-id-window";
 const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -73,10 +72,12 @@ pub(super) struct CompletedWrite {
     actions: Vec<PlannedAction>,
     write: Arc<BulkWrite>,
     outcome: BulkOutcome,
+    /// Of the first action that is `Cause::Blocked`.
+    blocking_error: Option<Error>,
     /// One for each successful action that has a source filter.
     updated_documents: Vec<Result<StoredDocument>>,
     source_memory: MemoryReservation,
-    _memory: Vec<MemoryReservation>,
+    _memory: MemoryReservation,
 }
 
 pub(super) struct WrittenItem<'a> {
@@ -115,7 +116,15 @@ impl WritePlan {
         }
         // A file that an editor saved with a byte order mark can be a whole body or part of a bulk.
         let body = body.strip_prefix("\u{feff}".as_bytes()).map(|rest| body.slice_ref(rest)).unwrap_or(body);
-        let is_renamed = action.is_repairable && repair_action(&mut action, self.now);
+        action.is_repairable &= matches!(
+            (action.kind, action.condition),
+            (ActionKind::Index | ActionKind::Create, WriteCondition::None)
+        );
+        let name = action.index.as_deref().unwrap_or_default();
+        let is_renamed = action.is_repairable && !is_valid_name(name, self.now);
+        if is_renamed {
+            action.index = Some(repair_name(name).into());
+        }
         let refusal = self.add_item(&mut action, body, is_renamed).err();
         let refusal = refusal.map(|error| {
             let index = action.index.map(|name| format!("{name:.MAX_NAME_BYTES$}"));
@@ -154,9 +163,19 @@ impl WritePlan {
         let (item_action, source) = action.read_body(body)?;
         let item_action = if is_renamed { ItemAction::Create } else { item_action };
         let target = self.find_target(action)?;
-        let (condition, id) = (action.condition, action.id.take());
-        self.routed_items.extend((action.has_routing && id.is_some()).then_some(self.write.items.len()));
-        self.write.items.push(WriteItem { target, action: item_action, condition, id, source });
+        let mut item = WriteItem {
+            target,
+            action: item_action,
+            condition: action.condition,
+            id: action.id.take(),
+            source,
+        };
+        if action.is_repairable {
+            let source = item.source.clone();
+            repair_id(&mut item, &source);
+        }
+        self.routed_items.extend((action.has_routing && item.id.is_some()).then_some(self.write.items.len()));
+        self.write.items.push(item);
         Ok(())
     }
 
@@ -224,6 +243,19 @@ impl WritePlan {
                 self.refuse_unauthorized_items(request)
             });
         }
+        // Only a conversion refuses a line here for its content.
+        let mut refusals =
+            self.actions.iter().filter_map(|action| Some((action.kind, &action.refusal.as_ref()?.error)));
+        let blocking_error = refusals
+            .find(|(kind, error)| {
+                matches!(kind, ActionKind::Index | ActionKind::Create)
+                    && error.kind != ErrorKind::InvalidDocument
+            })
+            .map(|(_, error)| error.clone());
+        if let Some(error) = blocking_error.as_ref().filter(|_| request.write_policy.refuses_partial_writes) {
+            return Err(create_blocked_error(error));
+        }
+        self.write.stops_at_refusal = request.write_policy.repairs_invalid_lines;
         if let Some(pin) = request.find_parameter(PIN_PARAMETER) {
             Box::pin(apply_pin(request, pin, &mut self.write)).await?;
         }
@@ -241,29 +273,30 @@ impl WritePlan {
         }
         let steps = self.pipeline_steps.into_iter().zip(&self.actions);
         let steps = steps.filter_map(|(step, action)| action.refusal.is_none().then_some(step));
-        let mut pipelined = PipelinedWrite::new(self.write, steps.collect());
-        let write_items = async {
-            let mut outcome = run_metered_write(request, &mut pipelined).await?;
-            if request.write_policy.repairs_invalid_lines {
-                let actions = self.actions.iter().filter(|action| action.refusal.is_none());
-                let is_renamed = actions.map(|action| action.is_renamed).collect();
-                Box::pin(store_invalid_lines(request, &mut pipelined, is_renamed, &mut outcome)).await?;
-            }
-            Ok::<_, Error>(outcome)
+        let actions = self.actions.iter().filter(|action| action.refusal.is_none());
+        let actions = actions.take_while(|_| request.write_policy.repairs_invalid_lines);
+        let pipelined = PipelinedWrite {
+            write: Arc::new(self.write),
+            steps: steps.collect(),
+            is_renamed: actions.map(|action| action.is_renamed).collect(),
         };
-        let outcome = tokio::select! {
+        let write_items = async {
+            check_quota(request, &pipelined.write).await?;
+            pipelined.write_documents(request).await
+        };
+        let ProcessedWrite { write, outcome, blocking_error: later_blocking_error } = tokio::select! {
             biased;
             result = write_items => result?,
             error = wait_for_key_invalidation(request) => return Err(error.add_context("some items may have been written")),
         };
-        pipelined.memory.push(memory);
         let mut completed = CompletedWrite {
             actions: self.actions,
-            write: pipelined.write,
+            write,
             outcome,
+            blocking_error: blocking_error.or(later_blocking_error),
             updated_documents: Vec::new(),
             source_memory: environment.get_memory_budget().create_reservation(request.get_tenant()),
-            _memory: pipelined.memory,
+            _memory: memory,
         };
         if completed.actions.iter().any(|action| action.source_filter.is_some()) {
             completed.updated_documents = Box::pin(fetch_updated_sources(
@@ -283,7 +316,8 @@ impl WritePlan {
         for (target, replacement) in replacements.iter_mut().enumerate() {
             let TargetName { ref name, auto_create } = targets[target];
             if !request.principal.has_privileges(name, Privileges::CREATE_DOC)
-                && let Some(name) = find_authorized_repair(request, name)
+                && let name = repair_name(name)
+                && request.principal.has_privileges(&name, Privileges::CREATE_DOC)
             {
                 *replacement = Some(targets.len());
                 targets.push(TargetName { name, auto_create });
@@ -328,14 +362,41 @@ impl WritePlan {
     }
 }
 
-pub(super) fn create_target(name: &str, auto_create: AutoCreate, now: Timestamp) -> Result<TargetName> {
-    if name.len() > MAX_NAME_BYTES {
-        return Err(format_error!(
-            InvalidIndexName,
-            "the index name exceeds the limit of {MAX_INDEX_NAME_BYTES} bytes"
-        ));
+/// Replaces invalid UTF-8, in action lines too, under a repairing policy. The reservation covers the longer copy.
+pub(super) fn repair_body(request: &Request, body: Bytes) -> Result<(Bytes, Option<MemoryReservation>)> {
+    if !request.write_policy.repairs_invalid_lines || str::from_utf8(&body).is_ok() {
+        return Ok((body, None));
     }
-    Ok(TargetName { name: evaluate_name(name, now)?.into_owned(), auto_create })
+    request.api.environment.run_blocking(body.len() > MAX_INLINE_BYTES, || {
+        let byte_count = measure_decoded_length(&body);
+        check_total_length(byte_count)?;
+        let memory = request
+            .api
+            .environment
+            .get_memory_budget()
+            .reserve_for_write(request.get_tenant(), byte_count)?;
+        Ok((decode_text(&body).into_owned().into(), Some(memory)))
+    })
+}
+
+pub(super) fn check_total_length(byte_count: usize) -> Result<()> {
+    if byte_count <= MAX_BODY_BYTES {
+        return Ok(());
+    }
+    Err(format_error!(
+        BodyTooLarge,
+        "the request's documents exceed the limit of {MAX_BODY_BYTES} bytes; send smaller batches"
+    ))
+}
+
+/// A request with only deletes is exempt from quotas, so that a key can free storage. The router counts what it stores.
+async fn check_quota(request: &Request<'_>, write: &BulkWrite) -> Result<()> {
+    if let Some((key_id, quota)) = request.principal.key_id.as_deref().zip(request.principal.quota.as_ref())
+        && write.items.iter().any(|item| !matches!(item.action, ItemAction::Delete))
+    {
+        request.api.get_clients()?.usage.check_quota(key_id, quota).await?;
+    }
+    Ok(())
 }
 
 /// Ends a write that outlasts `WRITE_TIMEOUT`. An unreachable catalog does not, since the client's retry would duplicate lines.
@@ -365,17 +426,6 @@ pub(super) fn reserve_write_memory(
     request.api.environment.get_memory_budget().reserve_for_write(request.get_tenant(), byte_count)
 }
 
-/// Whether `item` leaves every stored document unchanged.
-pub(super) fn is_append(item: &WriteItem) -> bool {
-    matches!((&item.action, &item.id), (ItemAction::Create, _) | (ItemAction::Index, None))
-        && item.condition == WriteCondition::None
-}
-
-/// A document that a pipeline has dropped is not stored, but its action has succeeded.
-pub(super) fn is_failure(error: &Error) -> bool {
-    error.kind != ErrorKind::DocumentDropped
-}
-
 impl CompletedWrite {
     fn list_source_requests(&self) -> Vec<SourceRequest> {
         let create_request = |(action, (_, result)): (&PlannedAction, (_, Result<WrittenItem, _>))| {
@@ -395,11 +445,10 @@ impl CompletedWrite {
             || self.outcome.items.iter().any(|result| result.as_ref().is_err_and(is_failure))
     }
 
-    /// One per failed action, in order.
-    pub fn list_errors(&self) -> impl Iterator<Item = &Error> {
-        self.list_items()
-            .filter_map(|(_, result)| Some(result.err()?.error))
-            .filter(|error| is_failure(error))
+    pub fn find_line_failures(&self) -> Option<LineFailures> {
+        self.has_errors().then_some(())?;
+        let errors = self.list_items().filter_map(|(_, result)| Some(result.err()?.error));
+        LineFailures::from_errors(errors, self.actions.len(), self.blocking_error.as_ref())
     }
 
     /// One per action, in order.

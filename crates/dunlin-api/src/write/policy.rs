@@ -25,8 +25,11 @@ const PATH_PREFIXES: [(&str, WritePolicy); 2] = [
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct WritePolicy {
     pub on_transient_error: OnTransientError,
-    /// The sender reads no item errors, so a line is repaired where another sender's would fail.
+    /// A line is repaired where another sender's would fail.
     pub repairs_invalid_lines: bool,
+    /// The sender reads no item errors, and repeats a batch after any other. So a line without a repair fails the
+    /// request before any is stored.
+    pub refuses_partial_writes: bool,
 }
 
 /// rsyslog drops a batch after a 429 or a 503, and sends it again only after a failed transfer.
@@ -41,7 +44,7 @@ pub(crate) enum OnTransientError {
 
 impl WritePolicy {
     const fn create_repairing(on_transient_error: OnTransientError) -> Self {
-        Self { on_transient_error, repairs_invalid_lines: true }
+        Self { on_transient_error, repairs_invalid_lines: true, refuses_partial_writes: true }
     }
 
     /// Removes one of `PATH_PREFIXES` from the path and returns its policy. Without one, the headers decide.
@@ -61,7 +64,12 @@ impl WritePolicy {
     /// rsyslog is the one known shipper that sends these two headers and no `User-Agent`.
     fn detect_from_headers(head: &Parts) -> Self {
         let has_header = |name, expected: &str| head.headers.get(name).is_some_and(|value| value == expected);
+        let is_hec = head.uri.path().trim_start_matches('/').starts_with("services/collector");
         match head.headers.get(USER_AGENT) {
+            // Docker's logging driver leaves Go's default.
+            Some(name) if is_hec && name.as_bytes().starts_with(b"Go-http-client") => {
+                Self::create_repairing(OnTransientError::Report)
+            }
             Some(name) if name.as_bytes().starts_with(b"syslog-ng") => {
                 Self::create_repairing(OnTransientError::Report)
             }
@@ -71,7 +79,8 @@ impl WritePolicy {
             {
                 Self::create_repairing(OnTransientError::CloseConnection)
             }
-            _ => Self::default(),
+            // HEC has no status for an invalid event that none of its senders retries.
+            _ => Self { repairs_invalid_lines: is_hec, ..Self::default() },
         }
     }
 

@@ -1,52 +1,54 @@
-//! Runs a write's pipelines, and passes it to the router. See `journal/pipeline-consistency.md`.
+//! Takes the items of a write through their pipelines and repairs, and passes them to the router.
+//! See `journal/pipeline-consistency.md` and `journal/write-outcomes.md`.
 //!
-//! A write that names no pipeline goes straight to the router, which returns its items unsent if an index has one.
+//! A write that names no pipeline goes straight to the router. That returns the items unsent if an index has a pipeline,
+//! or under a repairing policy if it refuses one. They are then staged, and sent together once each has its final form.
 //!
 //! Invariants: an item is logged only if it has passed the pipelines that its index has then. A pipeline always starts
-//! from the item as it was sent. An `_index` or `_id` that a pipeline sets is authorized like one that a client sends.
+//! from the item as it was sent.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use dunlin_catalog::AutoCreate;
-use dunlin_core::limits::WRITE_TIMEOUT;
-use dunlin_core::{Error, ErrorKind, HashMap, MemoryReservation, Result, UsageCounters, format_error};
-use dunlin_pipeline::{PipelineRunner, PipelineSet};
-use dunlin_protocol::IndexMetadata;
-use dunlin_router::{BulkOutcome, BulkWrite, TargetName, WriteItem};
+use dunlin_core::limits::{MAX_DOCUMENT_BYTES, MAX_WRITE_DURATION};
+use dunlin_core::{Error, ErrorKind, Result, format_error};
+use dunlin_protocol::{GetOptions, IndexMetadata};
+use dunlin_router::{BulkOutcome, BulkWrite, GetItem, UNPROCESSED_KIND, WITHHELD_KIND, WriteItem};
 
-use super::pipeline_step::{PipelineStep, StagedItem, StepRunner};
-use super::plan::{MAX_TARGET_COUNT, create_target, is_append};
-use crate::security::Privileges;
+use super::outcomes::{Cause, create_blocked_error};
+use super::staged_item::{PipelineStep, StagedItem};
+use super::staging::{Staging, StagingMemory};
 use crate::transport::Request;
 
 /// The items are processed again when the pipeline settings of an index change during the write.
-const MAX_ROUND_COUNT: usize = 4;
-/// A job ends with the item that reaches this count, after about 10 ms, so that other tenants' jobs can run.
-const STEPS_PER_JOB: usize = 8 << 20;
-/// A request may take this many steps, and `REQUEST_STEPS_PER_BYTE` for each byte of its documents.
-const BASE_REQUEST_STEP_COUNT: usize = 512 << 20;
-const REQUEST_STEPS_PER_BYTE: usize = 1_024;
-/// This many steps count as one byte toward a key's write rate.
-const STEPS_PER_CHARGED_BYTE: usize = 16;
+const MAX_RESTART_COUNT: usize = 4;
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_INLINE_BYTES: usize = 4 << 20;
 
 /// An authorized write, and the pipelines of its items.
 pub(super) struct PipelinedWrite {
     pub write: Arc<BulkWrite>,
     /// By item. Those past its end have `PipelineStep::Default`.
     pub steps: Vec<PipelineStep>,
-    /// Covers the sources that pipelines have produced.
-    pub memory: Vec<MemoryReservation>,
+    /// By item, whether its index name has been repaired. Those past its end have not.
+    pub is_renamed: Vec<bool>,
 }
 
-/// Replaces the results of `item_indexes` in `outcome` by those of `addition`.
-pub(super) fn merge_outcome(outcome: &mut BulkOutcome, item_indexes: &[usize], addition: BulkOutcome) {
-    for (&item_index, mut result) in item_indexes.iter().zip(addition.items) {
-        if let Ok(document) = &mut result {
-            document.index += outcome.indexes.len();
-        }
-        outcome.items[item_index] = result;
-    }
-    outcome.indexes.extend(addition.indexes);
+pub(super) struct ProcessedWrite {
+    /// A failed item has the target and the id with which it failed.
+    pub write: Arc<BulkWrite>,
+    pub outcome: BulkOutcome,
+    /// Of the first item that is `Cause::Blocked`.
+    pub blocking_error: Option<Error>,
+}
+
+/// The items that have no final outcome yet.
+struct OpenItems {
+    staging: Staging,
+    /// An item may not have passed the present pipelines of its index.
+    must_restart: bool,
+    /// For each renamed item whose id is taken, its position in `staging` and the get of that id.
+    conflicts: Vec<(usize, GetItem)>,
 }
 
 async fn route_write(request: &Request<'_>, write: Arc<BulkWrite>) -> Result<BulkOutcome> {
@@ -56,40 +58,19 @@ async fn route_write(request: &Request<'_>, write: Arc<BulkWrite>) -> Result<Bul
 }
 
 impl PipelinedWrite {
-    pub fn new(write: BulkWrite, steps: Vec<PipelineStep>) -> Self {
-        Self { write: Arc::new(write), steps, memory: Vec::new() }
-    }
-
-    pub fn get_step(&self, item_index: usize) -> PipelineStep {
-        self.steps.get(item_index).cloned().unwrap_or_default()
-    }
-
-    /// `targets` start with the present ones. Each of `items` has its index in the write.
-    pub fn replace_items(
-        &mut self,
-        targets: Vec<TargetName>,
-        items: impl IntoIterator<Item = (usize, WriteItem, PipelineStep)>,
-    ) {
-        let write = Arc::make_mut(&mut self.write);
-        write.targets = targets;
-        self.steps.resize(write.items.len(), PipelineStep::Default);
-        for (item_index, item, step) in items {
-            (write.items[item_index], self.steps[item_index]) = (item, step);
-        }
-    }
-
-    /// As `Router::write_documents`. On success, `self` holds the items as their pipelines have left them.
-    pub async fn write_documents(&mut self, request: &Request<'_>) -> Result<BulkOutcome> {
-        let mut outcome = match self.steps.iter().any(|step| matches!(step, PipelineStep::Named(_))) {
+    /// As `Router::write_documents`.
+    pub async fn write_documents(self, request: &Request<'_>) -> Result<ProcessedWrite> {
+        let outcome = match self.steps.iter().any(|step| matches!(step, PipelineStep::Named(_))) {
             true => BulkOutcome::create_unprocessed(self.write.items.len()),
             false => route_write(request, self.write.clone()).await?,
         };
-        if outcome.list_unprocessed_items().is_empty() {
-            return Ok(outcome);
+        let mut processed = ProcessedWrite { write: self.write.clone(), outcome, blocking_error: None };
+        if processed.outcome.items.iter().all(Result::is_ok) {
+            return Ok(processed);
         }
-        match Box::pin(self.process_and_route(request, &mut outcome)).await {
-            Ok(()) => Ok(outcome),
-            Err(error) if outcome.items.iter().any(Result::is_ok) => {
+        match Box::pin(self.finish_failed_items(request, &mut processed)).await {
+            Ok(()) => Ok(processed),
+            Err(error) if processed.has_stored_item() => {
                 Err(format_error!(OutcomeUnknown, "some items may have been written: {error}"))
             }
             Err(error) if error.kind == ErrorKind::Unavailable => {
@@ -99,229 +80,200 @@ impl PipelinedWrite {
         }
     }
 
-    async fn process_and_route(&mut self, request: &Request<'_>, outcome: &mut BulkOutcome) -> Result<()> {
-        let (mut targets, mut processed_items) = (self.write.targets.clone(), Vec::new());
-        for _ in 0..MAX_ROUND_COUNT {
-            let item_indexes = outcome.list_unprocessed_items();
-            let stage_item =
-                |&index: &usize| StagedItem::new(self.write.items[index].clone(), self.get_step(index));
-            let round = Round {
-                items: item_indexes.iter().map(stage_item).collect(),
-                indexes: vec![None; targets.len()],
-                targets,
-                ..Round::default()
-            };
-            // One reservation covers all rounds, so that their total is bounded.
-            let memory = self.memory.pop().map_or_else(|| request.reserve_memory(0), Ok)?;
-            let round = round.run_pipelines(request, &memory).await?;
-            self.memory.push(memory);
-            let (mut routed_indexes, mut items) = (Vec::new(), Vec::with_capacity(round.items.len()));
-            for (item_index, StagedItem { item, step, error, .. }) in
-                item_indexes.into_iter().zip(round.items)
-            {
-                match error {
-                    Some(error) => outcome.items[item_index] = Err(error),
-                    None => {
-                        routed_indexes.push(item_index);
-                        items.push(item.clone());
-                    }
-                }
-                processed_items.push((item_index, item, step));
-            }
-            targets = round.targets;
-            if !items.is_empty() {
-                let hash_pipelines =
-                    |index: &Resolution| Some(index.as_ref()?.as_ref().ok()?.mapping.hash_pipelines());
-                let applied_pipelines =
-                    round.indexes.iter().map(|index| hash_pipelines(index).unwrap_or(0)).collect();
-                let write =
-                    BulkWrite { applied_pipelines, ..self.write.copy_options(targets.clone(), items) };
-                merge_outcome(outcome, &routed_indexes, route_write(request, Arc::new(write)).await?);
-            }
-            if outcome.list_unprocessed_items().is_empty() {
-                self.replace_items(targets, processed_items);
-                return Ok(());
-            }
-        }
-        Err(format_error!(
-            Unavailable,
-            "the pipelines of an index changed {MAX_ROUND_COUNT} times during the write"
-        ))
+    fn stage_item(&self, request: &Request, item_index: usize) -> StagedItem {
+        let (item, step) = (self.write.items[item_index].clone(), self.steps.get(item_index).cloned());
+        let mut staged = StagedItem::new(
+            item_index,
+            item,
+            step.unwrap_or_default(),
+            request.write_policy.repairs_invalid_lines,
+        );
+        staged.is_renamed = self.is_renamed.get(item_index) == Some(&true);
+        staged
     }
-}
 
-/// `None` for a target that was not resolved yet.
-type Resolution = Option<Result<Arc<IndexMetadata>>>;
-
-/// Takes some items of a write through all their pipelines.
-#[derive(Default)]
-struct Round {
-    items: Vec<StagedItem>,
-    targets: Vec<TargetName>,
-    /// By target.
-    indexes: Vec<Resolution>,
-    /// By the name that a pipeline has set.
-    new_targets: HashMap<String, Result<usize>>,
-}
-
-impl Round {
-    async fn run_pipelines(mut self, request: &Request<'_>, memory: &MemoryReservation) -> Result<Self> {
-        let (pipelines, ()) = futures::try_join!(request.fetch_pipelines(), self.resolve_targets(request))
-            .map_err(mark_as_unwritten)?;
-        if let Some(PipelineStep::Named(name)) =
-            request.find_parameter("pipeline").map(PipelineStep::from_name)
-            && !pipelines.has_pipeline(&name)
-            && !request.write_policy.repairs_invalid_lines
-        {
-            return Err(PipelineSet::create_missing_error(&name));
+    /// Stages the items that the first attempt has left open.
+    fn review_first_outcome(
+        &self,
+        request: &Request,
+        processed: &mut ProcessedWrite,
+    ) -> Result<(OpenItems, StagingMemory)> {
+        let ProcessedWrite { outcome, blocking_error, .. } = processed;
+        let list_errors = || {
+            let results = self.write.items.iter().zip(&outcome.items).enumerate();
+            results.filter_map(|(item_index, (item, result))| {
+                let index = outcome.indexes.get(item.target).and_then(Option::as_deref);
+                Some((item_index, result.as_ref().err()?, index))
+            })
+        };
+        let is_open =
+            |error: &Error| request.write_policy.repairs_invalid_lines || error.kind == UNPROCESSED_KIND;
+        *blocking_error = list_errors()
+            .find(|(_, error, index)| {
+                !is_open(error) && (index.is_none() || Cause::from_error(error) == Cause::Blocked)
+            })
+            .map(|(_, error, _)| error.clone());
+        let list_open_errors = || list_errors().filter(|(_, error, _)| is_open(error));
+        let memory =
+            StagingMemory::new(request, list_open_errors().map(|(index, ..)| &self.write.items[index]))?;
+        let staging = Staging::new(self.write.targets.clone(), list_open_errors().count());
+        let mut open_items = OpenItems { staging, must_restart: false, conflicts: Vec::new() };
+        for (item_index, error, index) in list_open_errors() {
+            let mut staged = self.stage_item(request, item_index);
+            if index.is_some() && error.kind != UNPROCESSED_KIND {
+                // The router has found no pipeline on its index.
+                staged.step = PipelineStep::Finished;
+            }
+            open_items.review_error(staged, error, index);
         }
-        let step_limit = BASE_REQUEST_STEP_COUNT + REQUEST_STEPS_PER_BYTE * count_source_bytes(&self.items);
-        let mut total_step_count = 0;
-        while self.items.iter().any(StagedItem::is_pending) {
-            let mut first_item = 0;
-            while first_item < self.items.len() {
-                let (item_count, step_count);
-                (self, item_count, step_count) = self.run_job(request, pipelines.clone(), first_item).await?;
-                // The batches hold a compressed copy.
-                let byte_count = count_source_bytes(&self.items[first_item..][..item_count]) * 3 / 2
-                    + item_count * 3 * size_of::<StagedItem>();
-                memory.grow_for_write(byte_count)?;
-                (first_item, total_step_count) = (first_item + item_count, total_step_count + step_count);
-                if total_step_count > step_limit {
+        Ok((open_items, memory))
+    }
+
+    /// Each pass sends the open items together. It stores them all, or moves each failed one to its next repair.
+    async fn finish_failed_items(self, request: &Request<'_>, processed: &mut ProcessedWrite) -> Result<()> {
+        let (mut open_items, mut memory) = self.review_first_outcome(request, processed)?;
+        let (mut restart_count, mut refused_items) = (0, Vec::new());
+        while !open_items.staging.items.is_empty() {
+            open_items.settle_conflicts(request).await?;
+            if std::mem::take(&mut open_items.must_restart) {
+                restart_count += 1;
+                if restart_count > MAX_RESTART_COUNT {
                     return Err(format_error!(
-                        BodyTooLarge,
-                        "the pipelines exceed the limit of {step_limit} steps for this request; send fewer documents at once"
+                        Unavailable,
+                        "the pipelines of an index changed {MAX_RESTART_COUNT} times during the write"
                     ));
                 }
+                open_items.staging.restart_items(|item_index| self.stage_item(request, item_index));
             }
-            self.authorize_changes(request);
-            self.resolve_targets(request).await.map_err(mark_as_unwritten)?;
-        }
-        Ok(self)
-    }
-
-    /// Advances items from `first_item` on, and charges the work to the API key. Returns how many, and their steps.
-    async fn run_job(
-        mut self,
-        request: &Request<'_>,
-        pipelines: Arc<PipelineSet>,
-        first_item: usize,
-    ) -> Result<(Self, usize, usize)> {
-        let (environment, key_id) = (request.api.environment.clone(), request.principal.key_id.clone());
-        let repairs_invalid_lines = request.write_policy.repairs_invalid_lines;
-        let job = move || {
-            let (runner, start_time) = (
-                PipelineRunner::new(&pipelines, environment.get_wall_time()),
-                environment.get_monotonic_time(),
-            );
-            let (mut step_runner, mut item_count) =
-                (StepRunner { pipelines: &pipelines, runner, output: Vec::new(), repairs_invalid_lines }, 0);
-            while step_runner.runner.get_step_count() < STEPS_PER_JOB
-                && let Some(staged) = self.items.get_mut(first_item + item_count)
-            {
-                let index = self.indexes[staged.item.target].as_ref().and_then(|index| index.as_ref().ok());
-                let name = &self.targets[staged.item.target].name;
-                step_runner.advance_item(staged, name, index.map(|index| index.mapping.get_pipelines()))?;
-                item_count += 1;
-            }
-            let counters = UsageCounters {
-                search_cpu_nanos: (environment.get_monotonic_time() - start_time).as_nanos(),
-                ..UsageCounters::default()
-            };
-            environment.record_usage(|usage| usage.add_to_key(key_id.as_deref(), counters));
-            Ok((self, item_count, step_runner.runner.get_step_count()))
-        };
-        let result = request.run_read_job(usize::MAX, job).await;
-        result.inspect(|(.., step_count)| {
-            request.charge_write_bytes((step_count / STEPS_PER_CHARGED_BYTE) as u64)
-        })
-    }
-
-    /// No shard sees an item that a pipeline drops or refuses, so the settings come from a confirmed read.
-    async fn resolve_targets(&mut self, request: &Request<'_>) -> Result<()> {
-        let mut creations = vec![None; self.targets.len()];
-        for StagedItem { item, step, .. } in self.items.iter().filter(|staged| staged.error.is_none()) {
-            match step {
-                _ if self.indexes[item.target].is_some() => {}
-                // The pipeline may choose another index.
-                PipelineStep::Named(_) => drop(creations[item.target].get_or_insert(false)),
-                _ => creations[item.target] = Some(true),
-            }
-        }
-        let lookups = Vec::from_iter(
-            creations.into_iter().enumerate().filter_map(|(target, may_create)| Some((target, may_create?))),
-        );
-        let names = Vec::from_iter(lookups.iter().map(|&(target, may_create)| {
-            let TargetName { ref name, auto_create } = self.targets[target];
-            (name.as_str(), if may_create { auto_create } else { AutoCreate::Never })
-        }));
-        if !names.is_empty() {
-            let catalog = request.get_catalog_with_quota()?;
-            let results = request
-                .api
-                .environment
-                .run_with_timeout(WRITE_TIMEOUT, Box::pin(catalog.resolve_write_targets(&names)))
-                .await;
-            let results = results.ok_or_else(|| format_error!(Unavailable, "the catalog did not answer"))?;
-            for ((target, may_create), result) in lookups.into_iter().zip(results) {
-                match result {
-                    Err(error) if error.kind.is_transient() => return Err(error),
-                    Err(_) if !may_create => {}
-                    result => self.indexes[target] = Some(result.map(|target| target.metadata)),
+            open_items.staging = open_items.staging.run_pipelines(request, &mut memory).await?;
+            for staged in open_items.staging.items.extract_if(.., |staged| staged.refusal.is_some()) {
+                let StagedItem { item_index, item, is_repairable, refusal, .. } = staged;
+                let Some((cause, error)) = refusal.map(|refusal| *refusal) else { continue };
+                if cause == Cause::Blocked {
+                    if is_repairable && request.write_policy.refuses_partial_writes {
+                        return Err(create_blocked_error(&error));
+                    }
+                    processed.blocking_error.get_or_insert_with(|| error.clone());
                 }
+                processed.outcome.items[item_index] = Err(error);
+                refused_items.push((item_index, item.target, item.id));
+            }
+            if !open_items.staging.items.is_empty() {
+                open_items.send_items(request, &mut memory, processed).await?;
             }
         }
-        for staged in self.items.iter_mut().filter(|staged| !matches!(staged.step, PipelineStep::Named(_))) {
-            if let Some(Err(error)) = &self.indexes[staged.item.target] {
-                staged.error.get_or_insert_with(|| error.clone());
+        drop(self);
+        let write = Arc::make_mut(&mut processed.write);
+        write.targets = open_items.staging.targets;
+        for (item_index, target, id) in refused_items {
+            (write.items[item_index].target, write.items[item_index].id) = (target, id);
+        }
+        Ok(())
+    }
+}
+
+impl ProcessedWrite {
+    fn has_stored_item(&self) -> bool {
+        self.outcome.items.iter().any(Result::is_ok)
+    }
+}
+
+impl OpenItems {
+    /// For an error of the router. `index` is `None` if the item's target has failed.
+    fn review_error(&mut self, mut staged: StagedItem, error: &Error, index: Option<&IndexMetadata>) {
+        match (error.kind, index, &staged.item.id) {
+            (UNPROCESSED_KIND, ..) => self.must_restart = true,
+            (WITHHELD_KIND, ..) => {}
+            (ErrorKind::InvalidIndexName, None, _) if staged.is_pending() => {
+                staged.repair_target(&self.staging.targets[staged.item.target].name, error)
+            }
+            // An alias with this name has just been removed. The repaired name may have other pipelines.
+            (ErrorKind::InvalidIndexName, None, _) if staged.is_repairable => self.must_restart = true,
+            (_, None, _) => staged.refuse_item(Cause::Blocked, error.clone()),
+            (ErrorKind::VersionConflict, Some(index), Some(id))
+                if staged.is_renamed && staged.invalid_line.is_none() =>
+            {
+                self.conflicts
+                    .push((self.staging.items.len(), GetItem { target: index.name.clone(), id: id.clone() }));
+                staged.refuse_item(Cause::Duplicate, error.clone());
+            }
+            _ => staged.repair_document(error),
+        }
+        self.staging.items.push(staged);
+    }
+
+    /// Gives another id to each renamed item whose own belongs to another line. The others are repeats of stored lines.
+    async fn settle_conflicts(&mut self, request: &Request<'_>) -> Result<()> {
+        let (positions, gets): (Vec<_>, Vec<_>) = std::mem::take(&mut self.conflicts).into_iter().unzip();
+        let options = GetOptions {
+            tenant: request.get_tenant(),
+            omits_sources: false,
+            max_source_bytes: Some(MAX_DOCUMENT_BYTES),
+        };
+        let mut read_count = 0;
+        while read_count < gets.len() {
+            let router = &request.api.get_clients()?.router;
+            for result in router.get_leading_documents(&gets[read_count..], options).await.items {
+                let document =
+                    result.map_err(|error| Error { kind: ErrorKind::Unavailable, ..error })?.document;
+                let staged = &mut self.staging.items[positions[read_count]];
+                if document.is_none_or(|document| document.source != staged.item.source) {
+                    staged.refusal = None;
+                    staged.derive_id();
+                }
+                read_count += 1;
             }
         }
         Ok(())
     }
 
-    fn authorize_changes(&mut self, request: &Request) {
-        let Self { items, targets, indexes, new_targets } = self;
-        for staged in items
-            .iter_mut()
-            .filter(|staged| staged.error.is_none() && (staged.new_target.is_some() || staged.has_new_id))
-        {
-            let add_target = |name: &String| {
-                let target = create_target(name, AutoCreate::Index, request.get_wall_time())?;
-                request.principal.check_privileges(&target.name, Privileges::CREATE_DOC)?;
-                if targets.len() >= MAX_TARGET_COUNT {
-                    return Err(format_error!(
-                        LimitExceeded,
-                        "the request exceeds the limit of {MAX_TARGET_COUNT} indexes"
-                    ));
+    async fn send_items(
+        &mut self,
+        request: &Request<'_>,
+        memory: &mut StagingMemory,
+        processed: &mut ProcessedWrite,
+    ) -> Result<()> {
+        let (environment, staging) = (&request.api.environment, &mut self.staging);
+        let is_large = memory.get_document_bytes() > MAX_INLINE_BYTES;
+        let items = environment.run_blocking(is_large, || -> Result<Vec<WriteItem>> {
+            let excess_items =
+                Vec::from_iter(staging.items.iter_mut().flat_map(StagedItem::split_off_excess));
+            staging.items.extend(excess_items);
+            memory.cover_documents(staging.items.iter().map(StagedItem::estimate_bytes).sum())?;
+            Ok(staging.items.iter().map(StagedItem::create_write_item).collect())
+        })?;
+        let write = Arc::new(BulkWrite {
+            applied_pipelines: staging.list_applied_pipelines(),
+            ..processed.write.copy_options(staging.targets.clone(), items)
+        });
+        let addition = loop {
+            match route_write(request, write.clone()).await {
+                // After a refusal, the sender would repeat the stored lines too.
+                Err(error)
+                    if error.kind == ErrorKind::Overloaded
+                        && request.write_policy.repairs_invalid_lines
+                        && processed.has_stored_item()
+                        && request.start_time.elapsed() < MAX_WRITE_DURATION =>
+                {
+                    environment.sleep(OVERLOAD_RETRY_DELAY).await
                 }
-                targets.push(target);
-                indexes.push(None);
-                Ok(targets.len() - 1)
-            };
-            let target = staged.new_target.take().map_or(Ok(staged.item.target), |name| {
-                new_targets.entry(name).or_insert_with_key(add_target).clone()
-            });
-            let result = target.and_then(|target| {
-                staged.item.target = target;
-                if is_append(&staged.item) {
-                    Ok(())
-                } else {
-                    request.principal.check_privileges(&targets[target].name, Privileges::WRITE)
+                result => break result?,
+            }
+        };
+        let outcome = &mut processed.outcome;
+        for (staged, result) in std::mem::take(&mut staging.items).into_iter().zip(addition.items) {
+            match result {
+                Ok(mut document) => {
+                    document.index += outcome.indexes.len();
+                    outcome.items[staged.item_index] = Ok(document);
                 }
-            });
-            staged.has_new_id = false;
-            if let Err(error) = result {
-                (staged.step, staged.error) = (PipelineStep::Stopped, Some(error));
+                Err(error) => {
+                    let index = addition.indexes[staged.item.target].as_deref();
+                    self.review_error(staged, &error, index);
+                }
             }
         }
+        outcome.indexes.extend(addition.indexes);
+        Ok(())
     }
-}
-
-fn count_source_bytes(items: &[StagedItem]) -> usize {
-    items.iter().map(|staged| staged.item.count_bytes()).sum()
-}
-
-/// For the error of a catalog read, which may call its own outcome unknown.
-fn mark_as_unwritten(error: Error) -> Error {
-    if error.kind.is_transient() { Error { kind: ErrorKind::Unavailable, ..error } } else { error }
 }

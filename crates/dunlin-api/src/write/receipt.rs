@@ -5,7 +5,8 @@ use dunlin_dsl::json::JsonWriter;
 use dunlin_protocol::WriteEffect;
 use http::StatusCode;
 
-use super::plan::{FailedItem, WrittenItem, is_failure};
+use super::outcomes::is_failure;
+use super::plan::{FailedItem, WrittenItem};
 use crate::transport::Request;
 use crate::transport::response::{get_error_status, write_error_cause};
 

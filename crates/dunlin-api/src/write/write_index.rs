@@ -12,7 +12,7 @@ use dunlin_router::{BulkWrite, TargetName};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::plan::is_append;
+use super::staging::is_append;
 use crate::index_names::evaluate_name;
 use crate::security::Privileges;
 use crate::transport::{Reply, Request};

@@ -42,9 +42,10 @@ pub struct ResponseMetadata<'a> {
 /// The `error.type` that Elasticsearch gives to such an error.
 pub fn get_error_type(kind: ErrorKind) -> &'static str {
     match kind {
-        ErrorKind::InvalidArgument | ErrorKind::Unsupported | ErrorKind::LimitExceeded => {
-            "illegal_argument_exception"
-        }
+        ErrorKind::InvalidArgument
+        | ErrorKind::Unsupported
+        | ErrorKind::LimitExceeded
+        | ErrorKind::PipelineMissing => "illegal_argument_exception",
         ErrorKind::Validation => "action_request_validation_exception",
         ErrorKind::SearchContextMissing => "search_context_missing_exception",
         ErrorKind::Parsing => "parsing_exception",
@@ -56,7 +57,7 @@ pub fn get_error_type(kind: ErrorKind) -> &'static str {
         ErrorKind::VersionConflict => "version_conflict_engine_exception",
         ErrorKind::DocumentMissing => "document_missing_exception",
         ErrorKind::Unauthenticated | ErrorKind::Forbidden => "security_exception",
-        ErrorKind::Overloaded => "es_rejected_execution_exception",
+        ErrorKind::Overloaded | ErrorKind::WriteBlocked => "es_rejected_execution_exception",
         ErrorKind::QuotaExceeded => "quota_exceeded_exception",
         ErrorKind::Corrupt => "corrupt_index_exception",
         ErrorKind::Cancelled => "task_cancelled_exception",

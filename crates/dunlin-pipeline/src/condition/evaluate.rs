@@ -76,6 +76,11 @@ impl<'a, 'b> Evaluator<'a, 'b> {
         self.budget.charge_steps(value.measure_size().0).map(|()| value)
     }
 
+    /// The stored document may have more members in any object of a partial one.
+    fn record_whole_read(&mut self, value: &Value) {
+        self.has_read_missing_field |= matches!(value, Value::Object(_));
+    }
+
     fn evaluate_expression(&mut self, expression: &'a Expression) -> Result<Cow<'b, Value<'a>>> {
         self.budget.charge_steps(STEPS_PER_EXPRESSION)?;
         Ok(Cow::Owned(match expression {
@@ -108,6 +113,9 @@ impl<'a, 'b> Evaluator<'a, 'b> {
             Expression::Comparison(comparison, operands) => {
                 let (left, right) =
                     (self.evaluate_expression(&operands[0])?, self.evaluate_operand(&operands[1])?);
+                if matches!(*left, Value::Object(_)) {
+                    self.record_whole_read(&right);
+                }
                 let ordering = match (&*left, &*right) {
                     (Value::Number(left), Value::Number(right)) => compare_numbers(left, right),
                     _ => None,
@@ -198,6 +206,10 @@ impl<'a, 'b> Evaluator<'a, 'b> {
         if !matches!(method, Method::ContainsKey | Method::IsEmpty | Method::Size) {
             // The result may stay in the arena.
             self.budget.charge_steps(2 * receiver.measure_size().0)?;
+        }
+        if method != Method::ContainsKey {
+            self.record_whole_read(receiver);
+            self.record_whole_read(argument);
         }
         let arena = self.arena;
         let create_number = |number: Option<usize>| {

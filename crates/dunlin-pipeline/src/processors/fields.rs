@@ -25,6 +25,22 @@ impl NewValue {
         }
     }
 
+    /// For a partial document: the fields of its source that the value reads, and whether it also reads an unknown one.
+    fn list_inputs<'a>(&'a self, document: &mut Document<'a>) -> Result<(Vec<&'a str>, bool)> {
+        let (mut names, mut present_names, mut has_unknown_input) = (Vec::new(), Vec::new(), false);
+        match self {
+            Self::Template(template) => template.collect_variables(&mut names),
+            Self::Copy(name) => names.push(name.get_template().render_text(document)?),
+        }
+        for name in names.into_iter().filter(|name| Path::parse(name).root == Root::Source) {
+            match document.is_unknown_variable(name)? {
+                true => has_unknown_input = true,
+                false => present_names.push(name),
+            }
+        }
+        Ok((present_names, has_unknown_input))
+    }
+
     fn compute_value<'a>(
         &'a self,
         document: &mut Document<'a>,
@@ -65,13 +81,24 @@ impl Transform for Set {
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
-        let (path, is_partial) = (self.field.resolve_path(document)?, document.is_partial);
-        let is_skipped = match document.find_value(path)? {
-            None => is_partial && path.root == Root::Source,
-            Some(earlier) => !self.overrides && *earlier != Value::Null,
-        };
-        if is_skipped {
+        let path = self.field.resolve_path(document)?;
+        let earlier = document.find_value(path)?;
+        let has_target = earlier.is_some();
+        if !self.overrides && earlier.is_some_and(|earlier| *earlier != Value::Null) {
             return Ok(());
+        }
+        if document.is_partial && path.root != Root::Ingest {
+            let (inputs, has_unknown_input) = self.value.list_inputs(document)?;
+            let is_skipped = match path.root {
+                Root::Metadata => has_unknown_input,
+                _ if has_target => self.ignores_empty_value && has_unknown_input && inputs.is_empty(),
+                // Only a value that follows from the update may replace the stored one.
+                _ => !self.overrides || has_unknown_input || inputs.is_empty(),
+            };
+            if is_skipped {
+                document.uncopied_fields.extend(inputs);
+                return Ok(());
+            }
         }
         match self.value.compute_value(document, self.ignores_empty_value)?.unwrap_or_default() {
             Value::Null | Value::String("") if self.ignores_empty_value => Ok(()),
@@ -97,8 +124,12 @@ impl Transform for Append {
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
         let path = self.field.resolve_path(document)?;
-        if document.is_partial && document.find_value(path)?.is_none() {
-            return Ok(());
+        if document.is_partial {
+            let (inputs, has_unknown_input) = self.value.list_inputs(document)?;
+            if has_unknown_input || document.find_value(path)?.is_none() {
+                document.uncopied_fields.extend(inputs);
+                return Ok(());
+            }
         }
         let mut additions = self.value.compute_value(document, false)?.unwrap_or_default().into_elements();
         if !self.allows_duplicates
@@ -134,7 +165,7 @@ impl Transform for Remove {
     }
 
     fn record_removals(&self, removals: &mut Removals) {
-        removals.affects_any_line = true;
+        self.fields.iter().for_each(|field| removals.record_filter(field.get_literal()));
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
@@ -144,10 +175,28 @@ impl Transform for Remove {
                 None if !self.ignores_missing && !document.is_partial => {
                     Err(create_field_error(path, "is missing"))
                 }
-                _ => Ok(()),
+                Some(_) => check_uncopied_fields(document, path),
+                None => Ok(()),
             }
         })
     }
+}
+
+/// Fails if the removal of `removed_path` has taken a value of an update that the pipeline was meant to move.
+fn check_uncopied_fields(document: &mut Document, removed_path: Path) -> Result<()> {
+    let is_within = |inner: &str, outer: &str| {
+        inner.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+    };
+    document.budget.charge_steps(document.uncopied_fields.len())?;
+    let mut paths = document.uncopied_fields.iter().map(|name| Path::parse(name));
+    if removed_path.root == Root::Source && paths.any(|path| is_within(path.keys, removed_path.keys)) {
+        return Err(format_error!(
+            Validation,
+            "field [{:.255}] would be lost, so [doc] of an update must also have the other fields of the processor that copies it",
+            removed_path.label
+        ));
+    }
+    Ok(())
 }
 
 pub(super) struct Rename {

@@ -103,7 +103,7 @@ impl Compiler {
 
 /// The options `field` and `ignore_missing`.
 pub(crate) struct SourceField {
-    name: FieldName,
+    pub name: FieldName,
     ignores_missing: bool,
 }
 

@@ -132,7 +132,8 @@ impl Transform for Substitute {
     }
 
     fn record_removals(&self, removals: &mut Removals) {
-        removals.affects_any_line = true;
+        let (source, target) = (self.fields.source.name.get_literal(), self.fields.target.get_literal());
+        if source == target { removals.record_filter(target) } else { removals.record_overwrite(target) }
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {

@@ -49,7 +49,9 @@ impl Transform for UriParts {
     }
 
     fn record_removals(&self, removals: &mut Removals) {
-        removals.affects_any_line |= self.removes_source;
+        if self.removes_source {
+            removals.record_overwrite(None);
+        }
         removals.record_overwrite(self.fields.target.get_literal());
     }
 

@@ -83,7 +83,7 @@ impl Client {
         let request = self.headers.iter().fold(request, |request, (name, value)| request.header(name, value));
         let response = request.send().await?;
         let (status, headers) = (response.status().as_u16(), response.headers().clone());
-        let text = String::from_utf8_lossy(&response.bytes().await.unwrap()).into_owned();
+        let text = String::from_utf8_lossy(&response.bytes().await?).into_owned();
         let json = serde_json::from_str(&text).unwrap_or_default();
         Ok(Response { request_line: request_line.to_owned(), status, headers, text, json })
     }

@@ -31,3 +31,4 @@ mod tls;
 mod transport;
 mod values;
 mod write_index;
+mod write_outcomes;

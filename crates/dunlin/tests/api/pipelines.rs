@@ -11,18 +11,18 @@ use crate::client::*;
 use crate::harness::wait_until;
 use crate::security::{create_key, start_secured_cluster};
 
-async fn put_pipeline(client: &Client, name: &str, processors: Value) {
+pub async fn put_pipeline(client: &Client, name: &str, processors: Value) {
     client.fetch_json(&format!("PUT /_ingest/pipeline/{name}"), json!({"processors": processors})).await;
 }
 
-async fn list_sources(client: &Client, index: &str) -> Value {
+pub async fn list_sources(client: &Client, index: &str) -> Value {
     let response = client
         .fetch_json(&format!("GET /{index}/_search?wait_for_writes=true&sort=@timestamp&size=100"), "")
         .await;
     collect_values(&response["hits"]["hits"], "/_source")
 }
 
-fn create_bulk(documents: &[&str]) -> String {
+pub fn create_bulk(documents: &[&str]) -> String {
     documents.iter().map(|document| format!("{{\"index\":{{}}}}\n{document}\n")).collect()
 }
 
@@ -294,18 +294,20 @@ async fn keeps_failed_lines_that_no_pipeline_redacts(client: Client) {
     let set_field = |field: &str| json!({"set": {"field": field, "value": "-"}});
     let (unmatched, truncated) =
         (r#"{"message":"a","password":"secret"}"#, r#"{"message":"a","password":"secret"#);
+    let redacted = r#"{"message":"a"}"#;
     put_pipeline(client, "failed-called", json!([remove])).await;
     let cases = [
-        (json!([grok]), json!([]), unmatched, true),
-        (json!([grok, set_field("team")]), json!([set_field("zone")]), truncated, true),
-        (json!([grok, remove]), json!([]), unmatched, false),
-        (json!([grok]), json!([remove]), unmatched, false),
-        (json!([set_field("password")]), json!([]), truncated, false),
-        (json!([set_field("password")]), json!([]), r#"{"p\u0061ssword":"secret"#, false),
-        (json!([{"pipeline": {"name": "failed-called"}}]), json!([]), truncated, false),
-        (json!([set_field("_index")]), json!([]), truncated, false),
+        (json!([grok]), json!([]), unmatched, Some(unmatched)),
+        (json!([grok, set_field("team")]), json!([set_field("zone")]), truncated, Some(truncated)),
+        (json!([grok, remove]), json!([]), unmatched, Some(redacted)),
+        (json!([grok]), json!([remove]), unmatched, Some(redacted)),
+        (json!([set_field("password")]), json!([]), truncated, None),
+        (json!([set_field("password")]), json!([]), r#"{"p\u0061ssword":"secret"#, None),
+        (json!([{"pipeline": {"name": "failed-called"}}]), json!([]), truncated, None),
+        (json!([set_field("_index")]), json!([]), truncated, None),
     ];
-    for (number, (default_processors, final_processors, line, is_kept)) in cases.into_iter().enumerate() {
+    for (number, (default_processors, final_processors, line, expected_text)) in cases.into_iter().enumerate()
+    {
         let (index, final_name) = (format!("failed-{number}"), format!("failed-final-{number}"));
         put_pipeline(client, &index, default_processors).await;
         put_pipeline(client, &final_name, final_processors).await;
@@ -313,7 +315,7 @@ async fn keeps_failed_lines_that_no_pipeline_redacts(client: Client) {
         client.fetch_json(&format!("PUT /{index}"), json!({"settings": settings})).await;
         client.fetch_json(&format!("POST /_rsyslog/{index}/_bulk"), create_bulk(&[line])).await;
         let source = &list_sources(client, &index).await[0];
-        assert_eq!(source["message"].as_str(), is_kept.then_some(line), "{index}");
+        assert_eq!(source["message"].as_str(), expected_text, "{index}");
         assert!(source["error"]["message"].is_string(), "{index}");
     }
     let line = "{\"message\":\t\"a\t\\\"b\",\"password\":\"secret\"}";

@@ -1,17 +1,17 @@
 //! A push request in JSON: streams with `stream` and `values`, or with the older `labels` and `entries`.
 
-use dunlin_core::{Result, format_error};
+use dunlin_core::{Result, Timestamp, format_error};
 use dunlin_dsl::json::{DocumentCursor, JsonWriter, trim_body};
 use serde::de::IgnoredAny;
 
-use super::labels::{LabelSet, Stream};
+use super::labels::{LabelSet, MAX_EXPANSION, Stream};
 use crate::write::conversion::{
-    Conversion, check_document_length, decode_text, enter_container, read_members, read_value_text,
+    Conversion, check_document_length, convert_epoch_time, enter_container, read_members, read_value_text,
     write_time_member,
 };
 
 pub(super) fn convert_request(body: &[u8], conversion: &mut Conversion) -> Result<()> {
-    let text = decode_text(trim_body(body));
+    let text = conversion.decode_body(trim_body(body))?;
     // The cursor checks no syntax.
     serde_json::from_str::<IgnoredAny>(&text).map_err(|error| format_error!(Parsing, "{error}"))?;
     let (mut has_streams, mut has_unknown_member, mut document) = (false, false, Vec::new());
@@ -42,10 +42,7 @@ fn convert_stream(
     let (mut labels, mut entries) = (None, None);
     read_members(cursor, |key, cursor| {
         match key {
-            "stream" | "labels" if cursor.peek_byte() == b'"' => {
-                labels = Some(LabelSet::parse(cursor.read_string().as_bytes()));
-            }
-            "stream" | "labels" => labels = Some(Ok(read_label_object(cursor)?)),
+            "stream" | "labels" => labels = Some(read_labels(cursor.read_raw_value(), conversion)?),
             "values" | "entries" if entries.is_some() => {
                 return Err(format_error!(Parsing, "a stream has a second list of entries in [{key}]"));
             }
@@ -60,19 +57,30 @@ fn convert_stream(
     enter_container(cursor, b'[', "an array of entries")?;
     while cursor.has_next_entry() {
         document.clear();
-        let result = write_entry(&mut JsonWriter { output: document }, read_entry(cursor)?);
+        let parts = read_entry(cursor)?;
+        conversion.reserve_line_buffers(parts.iter().flatten().map(|text| text.len()).sum())?;
+        let result = write_entry(&mut JsonWriter { output: document }, parts, conversion);
         stream.add_entry(result.map(|()| &document[..]), conversion)?;
     }
     Ok(())
 }
 
-fn read_label_object(cursor: &mut DocumentCursor) -> Result<LabelSet> {
+/// The inner error is that of the stream's entries.
+fn read_labels(json_text: &str, conversion: &mut Conversion) -> Result<Result<LabelSet>> {
+    if let Err(error) = check_document_length(json_text.len()) {
+        return Ok(Err(error));
+    }
+    conversion.reserve_line_buffers(MAX_EXPANSION * json_text.len())?;
+    let cursor = &mut DocumentCursor::from_text(json_text);
+    if cursor.peek_byte() == b'"' {
+        return Ok(LabelSet::parse(cursor.read_string().as_bytes()));
+    }
     let mut labels = LabelSet::new();
     read_members(cursor, |name, cursor| {
         labels.add_label(name, &read_value_text(cursor));
         Ok(())
     })?;
-    Ok(labels)
+    Ok(Ok(labels))
 }
 
 /// Returns the JSON text of the time, the line and the structured metadata.
@@ -100,23 +108,35 @@ fn read_entry<'a>(cursor: &mut DocumentCursor<'a>) -> Result<[Option<&'a str>; 3
 }
 
 /// Leaves the object open.
-fn write_entry(json: &mut JsonWriter, parts: [Option<&str>; 3]) -> Result<()> {
-    let [Some(time), Some(line), metadata] = parts else {
-        return Err(format_error!(InvalidDocument, "an entry lacks its time or its line"));
-    };
-    check_document_length(line.len())?;
-    let time = read_value_text(&mut DocumentCursor::from_text(time));
-    let time = match time.parse::<i64>() {
-        Ok(nanoseconds) => jiff::Timestamp::from_nanosecond(nanoseconds.into()),
-        Err(_) => time.parse(),
-    };
-    let time = time.map_err(|_| {
-        format_error!(InvalidDocument, "an entry's time is neither epoch nanoseconds nor RFC 3339")
-    })?;
-    write_time_member(json.write_raw("{"), "@timestamp", time);
-    json.write_raw(r#","message":"#).write_raw(line);
+fn write_entry(json: &mut JsonWriter, parts: [Option<&str>; 3], conversion: &Conversion) -> Result<()> {
+    let [time_text, line, metadata] = parts;
+    let time = time_text.and_then(|text| parse_entry_time(text, conversion.now));
+    if !conversion.repairs_invalid_lines {
+        if time_text.is_none() || line.is_none() {
+            return Err(format_error!(InvalidDocument, "an entry lacks its time or its line"));
+        }
+        time.ok_or_else(|| {
+            format_error!(InvalidDocument, "an entry's time is neither an epoch number nor RFC 3339")
+        })?;
+    }
+    conversion.check_line_length(parts.iter().flatten().map(|text| text.len()).sum())?;
+    json.write_raw("{");
+    match (time, time_text) {
+        (Some(time), _) => write_time_member(json, "@timestamp", time),
+        (None, Some(text)) => _ = json.write_key("invalid_time").write_raw(text),
+        (None, None) => {}
+    }
+    json.write_key("message").write_raw(line.unwrap_or(r#""""#));
     if let Some(metadata) = metadata.filter(|text| !matches!(*text, "{}" | "[]")) {
         json.write_raw(r#","metadata":"#).write_raw(metadata);
     }
     Ok(())
+}
+
+fn parse_entry_time(json_text: &str, now: Timestamp) -> Option<jiff::Timestamp> {
+    let text = read_value_text(&mut DocumentCursor::from_text(json_text));
+    match text.parse::<i64>() {
+        Ok(number) => convert_epoch_time(number.into(), now),
+        Err(_) => text.parse().ok(),
+    }
 }

@@ -3,10 +3,11 @@
 use dunlin_core::{Result, format_error};
 use dunlin_dsl::json::JsonWriter;
 
-use crate::write::conversion::{
-    Conversion, UNKNOWN_SERVICE, check_document_length, decode_text, format_index_name,
-};
+use crate::write::conversion::{Conversion, UNKNOWN_SERVICE, check_document_length, format_index_name};
+use crate::write::text::decode_text;
 
+/// The buffers of labels or of a line in protobuf, per byte: an escape in JSON has 6, and other copies precede it.
+pub(super) const MAX_EXPANSION: usize = 8;
 /// In the order in which Loki derives `service_name` by default.
 const SERVICE_LABELS: [&str; 14] = [
     "service_name",
@@ -147,6 +148,9 @@ impl Stream {
             (Ok(target), Ok(entry)) => {
                 conversion.add_document(&target.index_name, &[entry, &target.document_suffix])
             }
+            // It is as malformed as invalid syntax, and its sender would repeat the other entries after an error.
+            (Err(error), _) if conversion.repairs_invalid_lines => Err(error.clone()),
+            (_, Err(error)) if conversion.repairs_invalid_lines => Err(error),
             (Err(error), _) => conversion.add_failure(error.clone()),
             (_, Err(error)) => conversion.add_failure(error),
         }

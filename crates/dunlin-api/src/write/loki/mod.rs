@@ -9,24 +9,20 @@ mod tests;
 use dunlin_core::Result;
 use http::StatusCode;
 
-use super::conversion::{Conversion, check_all_stored, decode_text, format_index_name, write_converted_body};
+use super::conversion::{Conversion, TENANT_HEADER, write_converted_body};
 use crate::transport::protocol::has_json_body;
 use crate::transport::{Reply, Request};
 
-const TENANT_HEADER: &str = "x-scope-orgid";
-
 pub(crate) async fn serve_push(request: &Request<'_>) -> Result<Reply> {
     let is_json = has_json_body(&request.head.headers);
-    // Without a hyphen in the tenant, the pattern `logs-TENANT-*` matches no tenant whose name starts with it.
-    let tenant = request.head.headers.get(TENANT_HEADER).filter(|value| !value.is_empty());
-    let tenant = tenant.map(|value| decode_text(value.as_bytes()).replace('-', "_") + "-");
+    let tenant = request.head.headers.get(TENANT_HEADER).cloned();
     let completed = write_converted_body(request, move |body, conversion| {
-        if let Some(tenant) = &tenant {
-            conversion.index_prefix = format_index_name(&conversion.index_prefix, tenant);
-        }
+        conversion.select_tenant(tenant.as_ref())?;
         convert_push(&body, is_json, conversion)
     });
-    check_all_stored(&completed.await?)?;
+    if let Some(failures) = completed.await?.find_line_failures() {
+        return Err(failures.into_error(&[]));
+    }
     Ok(Reply::from_text(String::new()).with_status(StatusCode::NO_CONTENT))
 }
 

@@ -7,13 +7,14 @@
 //! | Entry | 1: time, 2: line, 3: pairs of structured metadata |
 //! | Pair | 1: name, 2: value |
 
-use dunlin_core::{Result, format_error};
+use dunlin_core::{Result, Timestamp, format_error};
 use dunlin_dsl::json::JsonWriter;
 use prost::Message;
 
-use super::labels::{LabelSet, Stream};
-use crate::write::conversion::{Conversion, check_document_length, decode_text, write_time_member};
+use super::labels::{LabelSet, MAX_EXPANSION, Stream};
+use crate::write::conversion::{Conversion, check_document_length, convert_epoch_time, write_time_member};
 use crate::write::protobuf_fields::visit_delimited_fields;
+use crate::write::text::decode_text;
 
 /// `google.protobuf.Timestamp`.
 #[derive(Message)]
@@ -31,24 +32,33 @@ pub(super) fn convert_request(body: &[u8], conversion: &mut Conversion) -> Resul
         if last_entry.is_none() {
             return Ok(());
         }
-        let stream = Stream::new(LabelSet::parse(labels.unwrap_or(b"{}")), conversion);
+        let labels = labels.unwrap_or(b"{}");
+        conversion.reserve_line_buffers(estimate_buffer_bytes(labels))?;
+        let stream = Stream::new(LabelSet::parse(labels), conversion);
         visit_elements(message, 2, |entry| {
+            conversion.reserve_line_buffers(estimate_buffer_bytes(entry))?;
             document.clear();
-            let result = write_entry(&mut JsonWriter { output: &mut document }, entry);
+            let result = write_entry(&mut JsonWriter { output: &mut document }, entry, conversion.now);
             stream.add_entry(result.map(|()| &document[..]), conversion)
         })
     })
 }
 
+/// A longer `message` is refused unread.
+fn estimate_buffer_bytes(message: &[u8]) -> usize {
+    check_document_length(message.len()).map_or(0, |()| MAX_EXPANSION * message.len())
+}
+
 /// Leaves the object open. Without a time, the document gets its arrival time.
-fn write_entry(json: &mut JsonWriter, entry: &[u8]) -> Result<()> {
+fn write_entry(json: &mut JsonWriter, entry: &[u8], now: Timestamp) -> Result<()> {
     check_document_length(entry.len())?;
     let [time, line] = find_leading_fields(entry)?;
     json.write_raw("{");
     if let Some(time) = time {
         let time = EntryTime::decode(time)
             .ok()
-            .and_then(|time| jiff::Timestamp::new(time.seconds, time.nanoseconds).ok());
+            .and_then(|time| jiff::Timestamp::new(time.seconds, time.nanoseconds).ok())
+            .and_then(|time| convert_epoch_time(time.as_nanosecond(), now));
         let time = time.ok_or_else(|| format_error!(InvalidDocument, "an entry's [timestamp] is invalid"))?;
         write_time_member(json, "@timestamp", time);
     }

@@ -5,7 +5,7 @@ use super::*;
 
 /// Returns the documents and the number of failed entries.
 fn convert_body(body: &[u8], is_json: bool) -> Result<(Vec<Value>, usize)> {
-    let mut conversion = Conversion::new(0);
+    let mut conversion = Conversion::new(1_800_000_000_000_000_000);
     convert_push(body, is_json, &mut conversion)?;
     let plan = conversion.into_plan();
     let documents =
@@ -79,4 +79,29 @@ fn an_invalid_entry_fails_alone_and_invalid_syntax_fails_the_request() {
 fn repeated_labels_count_against_the_body_limit() {
     let body = json!({"streams": [{"stream": {"a": "x".repeat(1 << 20)}, "values": vec![["1", ""]; 100]}]});
     assert_eq!(convert_body(body.to_string().as_bytes(), true).unwrap_err().kind, ErrorKind::BodyTooLarge);
+}
+
+#[test]
+fn a_recent_time_may_have_another_unit() {
+    for time in ["1767323045", "1767323045000", "1767323045000000", "1767323045000000000"] {
+        let body = json!({"streams": [{"values": [[time, "a"]]}]}).to_string();
+        assert_eq!(
+            convert_body(body.as_bytes(), true).unwrap().0[0]["@timestamp"],
+            "2026-01-02T03:04:05Z",
+            "{time}"
+        );
+    }
+}
+
+#[test]
+fn invalid_utf8_counts_by_its_decoded_length() {
+    let create_body = |label: &[u8]| {
+        [br#"{"streams":[{"stream":{"app":""#, label, br#""},"values":[["1","a"]]}]}"#].concat()
+    };
+    assert_eq!(
+        convert_body(&create_body(&vec![0xff; 34 << 20]), true).unwrap_err().kind,
+        ErrorKind::BodyTooLarge
+    );
+    let body = create_body(&vec![b'a'; 17 << 20]);
+    assert_eq!(convert_body(&body, true), Ok((Vec::new(), 1)));
 }

@@ -6,6 +6,24 @@ use crate::write::protobuf_fields::visit_delimited_fields;
 
 /// An element with any content takes at least 10 bytes of a body of at most 20 MiB.
 const MAX_ELEMENT_COUNT: usize = 1 << 21;
+const ELEMENT_BYTES: usize = 100;
+/// The elements of such a body take at most 3 MiB.
+const MAX_UNCOUNTED_BYTES: usize = 64 << 10;
+
+/// Of the lists of a request, whose resources, scopes and records stay encoded. JSON is copied up to three times.
+pub(super) fn estimate_request_bytes(body: &[u8], is_json: bool) -> usize {
+    let element_count = match is_json {
+        _ if body.len() <= MAX_UNCOUNTED_BYTES => 0,
+        true => memchr::memchr_iter(b'{', body).count(),
+        false => count_delimited_fields(body, 3),
+    };
+    element_count.min(MAX_ELEMENT_COUNT) * ELEMENT_BYTES + if is_json { 3 * body.len() } else { 0 }
+}
+
+/// The most that the decoded elements of `message` and its JSON can take. An escape has 6 bytes.
+pub(super) fn estimate_decoding_bytes(message: &[u8]) -> usize {
+    (message.len() / 2).min(MAX_ELEMENT_COUNT) * ELEMENT_BYTES + 6 * message.len()
+}
 
 fn check_element_count(byte_count: usize, count_elements: impl FnOnce() -> usize) -> Result<()> {
     if byte_count / 2 <= MAX_ELEMENT_COUNT || count_elements() <= MAX_ELEMENT_COUNT {

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use dunlin_core::{Result, format_error};
-use dunlin_dsl::json::{DocumentCursor, trim_body};
+use dunlin_dsl::json::DocumentCursor;
 use serde::de::IgnoredAny;
 
 use super::element_limit::check_json_elements;
@@ -25,11 +25,10 @@ pub(super) trait JsonMessage: Default {
     fn read_member(&mut self, key: &str, cursor: &mut DocumentCursor, depth: usize) -> Result<()>;
 }
 
-pub(super) fn decode_request(body: &[u8]) -> Result<ExportRequest> {
-    check_json_elements(body)?;
-    let text = String::from_utf8_lossy(trim_body(body));
+pub(super) fn decode_request(text: &str) -> Result<ExportRequest> {
+    check_json_elements(text.as_bytes())?;
     // The cursor checks no syntax. Python writes NaN and the infinities without quotes.
-    serde_json::from_str::<IgnoredAny>(&text)
+    serde_json::from_str::<IgnoredAny>(text)
         .or_else(|error| {
             serde_json::from_str(&text.replace("NaN", "0").replace("Infinity", "0")).or(Err(error))
         })

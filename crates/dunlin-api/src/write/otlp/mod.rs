@@ -10,21 +10,23 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use dunlin_core::limits::MAX_DOCUMENT_DEPTH;
-use dunlin_core::{Error, ErrorKind, Result, format_error};
-use dunlin_dsl::json::{DocumentCursor, JsonWriter};
-use http::HeaderMap;
+use dunlin_core::{Error, ErrorKind, Result, Timestamp, format_error};
+use dunlin_dsl::json::{DocumentCursor, JsonWriter, trim_body};
+use http::{HeaderMap, StatusCode};
 use prost::Message;
 use serde_json::json;
 
+use self::element_limit::{estimate_decoding_bytes, estimate_request_bytes};
 use self::json::JsonMessage;
 use self::messages::{
     AnyValue, ArrayValue, ExportRequest, ExportResponse, KeyValue, KeyValueList, LogRecord, PartialSuccess,
     ResourceLogs, Scope, Status, Value,
 };
 use super::conversion::{
-    Conversion, UNKNOWN_SERVICE, check_document_length, decode_text, format_index_name, write_converted_body,
-    write_time_member,
+    Conversion, TENANT_HEADER, UNKNOWN_SERVICE, check_document_length, convert_epoch_time, format_index_name,
+    write_converted_body, write_time_member,
 };
+use super::text::decode_text;
 use crate::transport::protocol::has_json_body;
 use crate::transport::response::get_error_status;
 use crate::transport::{Reply, Request, grpc};
@@ -53,7 +55,12 @@ pub(crate) async fn serve_logs(request: &Request<'_>) -> Result<Reply> {
 
 /// A `Status` in the encoding of the request that has `headers`.
 pub(crate) fn create_error_reply(headers: &HeaderMap, error: Error) -> Reply {
-    let status = get_error_status(&error);
+    // Restoring an object ends a `Corrupt` error, and exporters do not retry a 500.
+    let status = if error.kind == ErrorKind::Corrupt {
+        StatusCode::SERVICE_UNAVAILABLE
+    } else {
+        get_error_status(&error)
+    };
     let reply = if has_json_body(headers) {
         Reply::from_json(json!({"message": error.message}))
     } else {
@@ -69,20 +76,18 @@ async fn store_logs(request: &Request<'_>, is_json: bool) -> Result<Option<Parti
             "the OTLP request exceeds the limit of {MAX_EXPORT_BYTES} bytes"
         ));
     }
-    let completed =
-        write_converted_body(request, move |body, conversion| convert_logs(body, is_json, conversion))
-            .await?;
-    let errors: Vec<_> = completed.list_errors().collect();
-    match errors.first() {
+    let tenant = request.head.headers.get(TENANT_HEADER).cloned();
+    let completed = write_converted_body(request, move |body, conversion| {
+        conversion.select_tenant(tenant.as_ref())?;
+        convert_logs(body, is_json, conversion)
+    })
+    .await?;
+    match completed.find_line_failures() {
         // Many exporters do not log a partial success.
-        Some(&error)
-            if errors.len() == completed.get_action_count() && error.kind != ErrorKind::InvalidDocument =>
-        {
-            Err(error.clone())
-        }
-        error => Ok(error.map(|error| PartialSuccess {
-            rejected_log_records: errors.len() as i64,
-            error_message: error.message.clone(),
+        Some(failures) if failures.is_request_blocked() => Err(failures.error),
+        failures => Ok(failures.map(|failures| PartialSuccess {
+            rejected_log_records: failures.count as i64,
+            error_message: failures.error.message,
         })),
     }
 }
@@ -103,20 +108,36 @@ fn decode_nested_message<T: Message + JsonMessage>(bytes: Bytes, is_json: bool, 
 }
 
 pub(crate) fn convert_logs(body: Bytes, is_json: bool, conversion: &mut Conversion) -> Result<()> {
-    let request: ExportRequest = if is_json { json::decode_request(&body) } else { decode_protobuf(body) }
+    let text = is_json.then(|| conversion.decode_body(trim_body(&body))).transpose()?;
+    conversion.reserve_body_copy(estimate_request_bytes(
+        text.as_ref().map_or(&body, |text| text.as_bytes()),
+        is_json,
+    ))?;
+    let request: ExportRequest = text
+        .map_or_else(|| decode_protobuf(body.clone()), |text| json::decode_request(&text))
         .map_err(|error| format_error!(Parsing, "the body is not an OTLP logs request: {}", error.message))?;
     let mut document = Vec::new();
     for ResourceLogs { resource, scope_logs, instrumentation_library_logs } in request.resource_logs {
+        conversion.reserve_line_buffers(estimate_decoding_bytes(resource.as_deref().unwrap_or_default()))?;
         let resource = convert_resource(resource, is_json, &conversion.index_prefix);
         for scope_logs in if scope_logs.is_empty() { instrumentation_library_logs } else { scope_logs } {
+            conversion.reserve_line_buffers(estimate_decoding_bytes(
+                scope_logs.scope.as_deref().unwrap_or_default(),
+            ))?;
             let scope_member = convert_scope(scope_logs.scope, is_json);
             for record in scope_logs.log_records {
+                conversion.reserve_line_buffers(estimate_decoding_bytes(&record))?;
                 document.clear();
                 let result =
                     resource.as_ref().map_err(Error::clone).and_then(|(index_name, resource_member)| {
                         let scope_member = scope_member.as_ref().map_err(Error::clone)?;
                         let json = &mut JsonWriter { output: &mut document };
-                        write_record(json, &decode_nested_message(record, is_json, "record")?, is_json)?;
+                        write_record(
+                            json,
+                            &decode_nested_message(record, is_json, "record")?,
+                            is_json,
+                            conversion.now,
+                        )?;
                         let byte_count = json.write_separator().output.len()
                             + scope_member.len()
                             + resource_member.len()
@@ -203,12 +224,12 @@ fn derive_index_name(prefix: &str, attributes: &[KeyValue]) -> String {
 }
 
 /// Leaves the object open. Without a time, the document gets its arrival time.
-fn write_record(json: &mut JsonWriter, record: &LogRecord, is_json: bool) -> Result<()> {
+fn write_record(json: &mut JsonWriter, record: &LogRecord, is_json: bool, now: Timestamp) -> Result<()> {
     json.write_raw("{");
     let time =
         if record.time_unix_nano == 0 { record.observed_time_unix_nano } else { record.time_unix_nano };
     for (key, time) in [("@timestamp", time), ("observed_timestamp", record.observed_time_unix_nano)] {
-        if let Some(time) = jiff::Timestamp::from_nanosecond(time.into()).ok().filter(|_| time != 0) {
+        if let Some(time) = convert_epoch_time(time.into(), now).filter(|_| time != 0) {
             write_time_member(json, key, time);
         }
     }

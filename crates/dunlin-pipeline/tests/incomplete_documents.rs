@@ -1,0 +1,109 @@
+//! The `doc` of an update, and a line on which a pipeline has failed, skip no redaction and lose no value.
+
+use bytes::Bytes;
+use dunlin_core::{ErrorKind, Result};
+use dunlin_pipeline::{DocumentKind, Metadata, PipelineRunner, PipelineSet, RunOutcome};
+use serde_json::{Value, json};
+
+fn create_pipelines(processors: &Value) -> PipelineSet {
+    PipelineSet::default()
+        .replace_sources([("main".to_owned(), json!({"processors": processors}).to_string().into())])
+}
+
+fn run_update(processors: &Value, source: &Value) -> Result<Value> {
+    let (pipelines, mut output) = (create_pipelines(processors), Vec::new());
+    let outcome = PipelineRunner::new(&pipelines, 0).run_pipeline(
+        pipelines.get_pipeline("main").unwrap(),
+        source.to_string().as_bytes(),
+        DocumentKind::Partial,
+        &mut Metadata::default(),
+        &mut output,
+    )?;
+    Ok(if outcome == RunOutcome::Changed { serde_json::from_slice(&output).unwrap() } else { source.clone() })
+}
+
+#[test]
+fn update_is_refused_if_its_result_depends_on_a_missing_field() {
+    let remove = json!({"remove": {"field": "message"}});
+    let remove_named_field = json!({"remove": {"field": "{{{_ingest._value}}}"}});
+    for processors in [
+        json!([{"pipeline": {"name": "redact-{{{service}}}", "ignore_missing_pipeline": true, "ignore_failure": true}}]),
+        json!([{"gsub": {"field": "{{{service}}}", "pattern": "a", "replacement": "", "ignore_missing": true}}]),
+        json!([{"foreach": {"field": "names", "processor": remove_named_field, "ignore_missing": true}}]),
+        json!([{"set": {"field": "message", "value": "{{{service}}}: {{{message}}}"}}]),
+        json!([{"set": {"field": "text", "value": "{{{service}}}: {{{message}}}"}}, remove]),
+        json!([{"set": {"field": "text", "copy_from": "message", "override": false}}, remove]),
+        json!([{"append": {"field": "history", "value": "{{{message}}}"}}, remove]),
+    ] {
+        let error = run_update(&processors, &json!({"message": "secret"})).unwrap_err();
+        assert!(
+            error.kind == ErrorKind::Validation && !error.message.contains("secret"),
+            "{processors}: {error}"
+        );
+    }
+}
+
+#[test]
+fn update_changes_the_fields_that_follow_from_it() {
+    let (source, remove) = (json!({"message": "a"}), json!({"remove": {"field": "message"}}));
+    let remove_if = |condition| json!([{"remove": {"field": "message", "if": condition}}]);
+    for (processors, expected) in [
+        (
+            json!([{"set": {"field": "event.original", "copy_from": "message"}}, remove]),
+            json!({"event": {"original": "a"}}),
+        ),
+        (json!([{"set": {"field": "text", "value": "<{{message}}>"}}, remove]), json!({"text": "<a>"})),
+        (json!([{"set": {"field": "first", "copy_from": "message", "override": false}}]), source.clone()),
+        (
+            json!([{"set": {"field": "state", "value": "{{other}}"}}, {"set": {"field": "_index", "value": "{{other}}"}}]),
+            source.clone(),
+        ),
+        (
+            json!([{"foreach": {"field": "tags", "processor": {"remove": {"field": "_ingest._value.a"}}}}]),
+            source.clone(),
+        ),
+        (remove_if("ctx.size() > 1"), json!({})),
+        (remove_if("ctx.toString().contains('auth')"), json!({})),
+        (remove_if("ctx.message == 'b'"), source.clone()),
+    ] {
+        assert_eq!(run_update(&processors, &source), Ok(expected), "{processors}");
+    }
+}
+
+#[test]
+fn failed_line_keeps_the_text_that_its_redactions_leave() {
+    let grok = json!({"grok": {"field": "message", "patterns": ["^%{INT:status}$"]}});
+    let redact = |field| json!({"gsub": {"field": field, "pattern": "secret", "replacement": "-"}});
+    let remove = json!({"remove": {"field": "password", "ignore_missing": true}});
+    let line = r#"{"message":"a secret"}"#;
+    for (processors, line, expected) in [
+        (json!([grok]), line, line),
+        (json!([grok, redact("message")]), line, r#"{"message":"a -"}"#),
+        (json!([grok, {"remove": {"field": "message", "if": "ctx.status == '401'"}}]), line, "{}"),
+        (json!([grok, {"drop": {"if": "ctx.status == '401'"}}]), line, ""),
+        (json!([grok, {"drop": {"if": "ctx.message == 'ping'"}}]), line, line),
+        (json!([grok, {"set": {"field": "message", "copy_from": "status"}}]), line, ""),
+        (json!([redact("message")]), r#"{"message":{"a":"secret"}}"#, ""),
+        (json!([redact("message")]), r#"{"message":"a "secret""}"#, ""),
+        (json!([redact("text")]), "a secret", ""),
+        (json!([{"json": {"field": "body"}}, redact("body.token")]), r#"{"body":"{\"token\":\"secret"}"#, ""),
+        (json!([remove]), r#"{"message":"a "quote""}"#, r#"{"message":"a "quote""}"#),
+        (json!([remove]), r#"{"password":"a "secret""}"#, ""),
+        (json!([{"pipeline": {"name": "absent", "ignore_missing_pipeline": true}}]), "text", "text"),
+    ] {
+        let pipelines = create_pipelines(&processors);
+        let result = PipelineRunner::new(&pipelines, 0).redact_failed_source(
+            &["main"],
+            line.into(),
+            &Metadata::default(),
+        );
+        assert_eq!(result, Ok(Bytes::from(expected)), "{processors}");
+    }
+    let pipelines = create_pipelines(&json!([{"pipeline": {"name": "absent"}}]));
+    let result = PipelineRunner::new(&pipelines, 0).redact_failed_source(
+        &["main"],
+        "text".into(),
+        &Metadata::default(),
+    );
+    assert_eq!(result.unwrap_err().kind, ErrorKind::PipelineMissing);
+}

@@ -1,0 +1,317 @@
+//! Each cause of a line's failure, with each protocol and write policy: the table of `dunlin-api/src/write/outcomes.rs`.
+
+use serde_json::{Value, json};
+
+use crate::client::*;
+use crate::pipelines::{create_bulk, list_sources, put_pipeline};
+use crate::security::{create_key, start_secured_cluster};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Protocol {
+    Bulk,
+    Loki,
+    Hec,
+    Otlp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Cause {
+    Dropped,
+    Duplicate,
+    FailedProcessor,
+    RefusedByMapping,
+    MissingPipeline,
+    MissingCalledPipeline,
+    NoWriteIndex,
+    MaxIndexes,
+    Forbidden,
+}
+
+const PROTOCOLS: [Protocol; 4] = [Protocol::Bulk, Protocol::Loki, Protocol::Hec, Protocol::Otlp];
+const CAUSES: [Cause; 9] = [
+    Cause::Dropped,
+    Cause::Duplicate,
+    Cause::FailedProcessor,
+    Cause::RefusedByMapping,
+    Cause::MissingPipeline,
+    Cause::MissingCalledPipeline,
+    Cause::NoWriteIndex,
+    Cause::MaxIndexes,
+    Cause::Forbidden,
+];
+
+#[derive(Debug, PartialEq)]
+struct Outcome {
+    /// 0 for a failed transfer.
+    status: u16,
+    /// By an item's error or `partial_success`.
+    reports_failure: bool,
+    valid_line_count: u64,
+    other_line_count: u64,
+}
+
+#[tokio::test]
+async fn write_outcomes() {
+    let (_cluster, client) = start_secured_cluster().await;
+    run_cases!(
+        client,
+        gives_each_cause_its_outcome,
+        repeats_no_repaired_line_with_an_id,
+        runs_the_final_pipeline_of_a_repaired_route,
+        stores_a_line_that_a_mapping_or_the_size_limit_refuses,
+        applies_requirements_to_a_routed_name,
+        lifts_the_step_limit_for_a_sender_that_cannot_split,
+        separates_tenants,
+    );
+}
+
+/// Sends one line to `logs-{service}` for each of `services`. Returns the status, and whether a 200 reports a failure.
+async fn send_lines(
+    client: &Client,
+    protocol: Protocol,
+    path_prefix: &str,
+    services: &[&str],
+) -> (u16, bool) {
+    let format_line = |service: &&str| match protocol {
+        Protocol::Bulk => format!(
+            "{}\n{}\n",
+            json!({"create": {"_index": format!("logs-{service}")}}),
+            json!({"message": "text"})
+        ),
+        Protocol::Hec => json!({"index": format!("logs-{service}"), "event": "text"}).to_string(),
+        Protocol::Loki => {
+            json!({"stream": {"app": service}, "values": [["1767323045000000000", "text"]]}).to_string()
+        }
+        Protocol::Otlp => {
+            let attributes = json!([{"key": "service.name", "value": {"stringValue": service}}]);
+            json!({"resource": {"attributes": attributes}, "scopeLogs": [{"logRecords": [{"body": {"stringValue": "text"}}]}]}).to_string()
+        }
+    };
+    let lines = Vec::from_iter(services.iter().map(format_line));
+    let (path, body) = match protocol {
+        Protocol::Bulk => ("/_bulk", lines.concat()),
+        Protocol::Hec => ("/services/collector/event/1.0", lines.concat()),
+        Protocol::Loki => ("/loki/api/v1/push", format!(r#"{{"streams":[{}]}}"#, lines.join(","))),
+        Protocol::Otlp => ("/v1/logs", format!(r#"{{"resourceLogs":[{}]}}"#, lines.join(","))),
+    };
+    let client = client.with_header("content-type", "application/json");
+    match client.try_send_bytes(&format!("POST {path_prefix}{path}"), body.into()).await {
+        Ok(Response { status, json, .. }) => {
+            (status, json["errors"] == true || json["partialSuccess"].is_object())
+        }
+        Err(_) => (0, false),
+    }
+}
+
+/// Makes the lines of the index `name` fail by `cause`.
+async fn create_cause(client: &Client, name: &str, cause: Cause) {
+    let processor = match cause {
+        Cause::Dropped => json!({"drop": {}}),
+        Cause::Duplicate => json!({"set": {"field": "_id", "value": "taken"}}),
+        Cause::FailedProcessor => json!({"grok": {"field": "absent", "patterns": ["%{INT:status}"]}}),
+        Cause::MissingCalledPipeline => json!({"pipeline": {"name": "absent"}}),
+        Cause::MissingPipeline => {
+            client
+                .fetch_json(&format!("PUT /{name}"), json!({"settings": {"final_pipeline": "absent"}}))
+                .await;
+            return;
+        }
+        Cause::RefusedByMapping => {
+            let properties =
+                json!({"message": {"type": "long"}, "body": {"properties": {"text": {"type": "long"}}}});
+            let body = json!({"settings": {"mapping.ignore_malformed": false}, "mappings": {"properties": properties}});
+            client.fetch_json(&format!("PUT /{name}"), body).await;
+            return;
+        }
+        Cause::NoWriteIndex => {
+            client
+                .fetch_json(&format!("PUT /{name}-1"), json!({"aliases": {name: {"is_write_index": false}}}))
+                .await;
+            return;
+        }
+        Cause::MaxIndexes | Cause::Forbidden => return,
+    };
+    put_pipeline(client, name, json!([processor])).await;
+    client.fetch_json(&format!("PUT /{name}"), json!({"settings": {"final_pipeline": name}})).await;
+    if cause == Cause::Duplicate {
+        client.fetch_json(&format!("POST /{name}/_doc"), "{}").await;
+    }
+}
+
+/// `path_prefix` selects the policy. Without `has_valid_line`, the request has only the failing one.
+fn get_expected_outcome(
+    protocol: Protocol,
+    path_prefix: &str,
+    cause: Cause,
+    has_valid_line: bool,
+) -> Outcome {
+    let is_invalid = matches!(cause, Cause::FailedProcessor | Cause::RefusedByMapping);
+    let success = Outcome {
+        status: if protocol == Protocol::Loki { 204 } else { 200 },
+        reports_failure: protocol == Protocol::Bulk && cause == Cause::Duplicate,
+        valid_line_count: has_valid_line.into(),
+        other_line_count: (cause == Cause::Duplicate).into(),
+    };
+    let is_forbidden = cause == Cause::Forbidden;
+    let status = match protocol {
+        _ if matches!(cause, Cause::Dropped | Cause::Duplicate) => return success,
+        _ if is_invalid && (protocol == Protocol::Hec || !path_prefix.is_empty()) => {
+            return Outcome { other_line_count: 1, ..success };
+        }
+        Protocol::Bulk if path_prefix == "/_rsyslog" => {
+            return Outcome { status: 0, valid_line_count: 0, ..success };
+        }
+        Protocol::Hec if !path_prefix.is_empty() => {
+            return Outcome { status: 503, valid_line_count: 0, ..success };
+        }
+        _ if !path_prefix.is_empty() => return Outcome { status: 429, valid_line_count: 0, ..success },
+        Protocol::Bulk => 200,
+        Protocol::Otlp if has_valid_line || is_invalid => 200,
+        Protocol::Loki if has_valid_line => 400,
+        _ if is_forbidden => 403,
+        _ => 400,
+    };
+    Outcome { status, reports_failure: status == 200, ..success }
+}
+
+async fn gives_each_cause_its_outcome(client: Client) {
+    let client = &client;
+    let check_cause = async |cause: Cause| {
+        let stem = format!("{cause:?}").to_lowercase();
+        let [valid_service, other_service] = ["valid", "other"].map(|suffix| format!("{stem}.{suffix}"));
+        client.fetch_json(&format!("PUT /logs-{valid_service}"), "").await;
+        create_cause(client, &format!("logs-{other_service}"), cause).await;
+        let pattern = format!("logs-{stem}.{}*", if cause == Cause::Forbidden { "valid" } else { "" });
+        let limits = if cause == Cause::MaxIndexes { json!({"max_indexes": 1}) } else { json!({}) };
+        let role = json!({"indices": [{"names": [pattern], "privileges": ["create_doc"]}]});
+        let (sender, _) = create_key(client, role, limits).await;
+        let count_lines = async |service: &str| client.count_documents(&format!("logs-{service}*")).await;
+        let mut counts = (0, 0);
+        for protocol in PROTOCOLS {
+            for (path_prefix, has_valid_line) in ["", "/_syslog-ng", "/_rsyslog"]
+                .into_iter()
+                .flat_map(|prefix| [(prefix, true), (prefix, false)])
+            {
+                let services = &[valid_service.as_str(), &other_service][usize::from(!has_valid_line)..];
+                let (status, reports_failure) = send_lines(&sender, protocol, path_prefix, services).await;
+                let earlier_counts = counts;
+                counts = futures::join!(count_lines(&valid_service), count_lines(&other_service));
+                let other_line_count =
+                    counts.1 - if cause == Cause::Duplicate { 0 } else { earlier_counts.1 };
+                assert_eq!(
+                    Outcome {
+                        status,
+                        reports_failure,
+                        valid_line_count: counts.0 - earlier_counts.0,
+                        other_line_count
+                    },
+                    get_expected_outcome(protocol, path_prefix, cause, has_valid_line),
+                    "{cause:?} by {protocol:?} with [{path_prefix}], has_valid_line: {has_valid_line}"
+                );
+            }
+        }
+        let docker = sender.with_header("user-agent", "Go-http-client/1.1");
+        let (status, _) = send_lines(&docker, Protocol::Hec, "", &[&valid_service, &other_service]).await;
+        assert_eq!(count_lines(&valid_service).await - counts.0, u64::from(status == 200), "{cause:?}");
+    };
+    futures::future::join_all(CAUSES.map(check_cause)).await;
+}
+
+async fn repeats_no_repaired_line_with_an_id(client: Client) {
+    client.fetch_json("PUT /repeated-alias-1", json!({"aliases": {"repeated-alias": {}}})).await;
+    client
+        .fetch_json("PUT /repeated-alias-2", json!({"aliases": {"repeated-alias": {"is_write_index": true}}}))
+        .await;
+    put_pipeline(&client, "stamp", json!([{"set": {"field": "time", "value": "{{{_ingest.timestamp}}}"}}]))
+        .await;
+    client.fetch_json("PUT /repeated-stamped", json!({"settings": {"final_pipeline": "stamp"}})).await;
+    let long_id = "a".repeat(600);
+    let lines = [("1", r#"{"n":1}"#), ("1", r#"{"n":2}"#), ("2", "invalid"), (&long_id, r#"{"n":3}"#)];
+    for name in ["Repeated-plain", "Repeated-alias", "Repeated-stamped"] {
+        let format_line =
+            |(id, source)| format!("{}\n{source}\n", json!({"index": {"_index": name, "_id": id}}));
+        for _ in 0..3 {
+            client.fetch_json("POST /_syslog-ng/_bulk", lines.map(format_line).concat()).await;
+        }
+        assert_eq!(client.count_documents(&name.to_lowercase()).await, 4, "{name}");
+    }
+}
+
+async fn runs_the_final_pipeline_of_a_repaired_route(client: Client) {
+    put_pipeline(&client, "route", json!([{"set": {"field": "_index", "value": "routed-{{{program}}}"}}]))
+        .await;
+    let redaction = json!([{"gsub": {"field": "message", "pattern": "secret", "replacement": "-"}}]);
+    let template = json!({"index_patterns": ["routed-*"], "template": {"settings": {"final_pipeline": "redact-routed"}}});
+    client.fetch_json("PUT /_index_template/routed", template).await;
+    client.fetch_json("PUT /routed-entry", json!({"settings": {"default_pipeline": "route"}})).await;
+    let lines = ["sshd", "CRON", "a b", &"long".repeat(70), &"long".repeat(100)]
+        .map(|program| json!({"program": program, "message": "a secret"}).to_string());
+    let bulk = create_bulk(&lines.each_ref().map(String::as_str));
+    client
+        .assert_error("POST /_syslog-ng/routed-entry/_bulk", &bulk, 429, "[redact-routed] does not exist")
+        .await;
+    put_pipeline(&client, "redact-routed", redaction).await;
+    client.fetch_json("POST /_syslog-ng/routed-entry/_bulk", bulk).await;
+    assert_eq!(collect_values(&list_sources(&client, "routed-*").await, "/message"), json!(vec!["a -"; 5]));
+    assert_eq!(client.count_documents("routed-entry").await, 0);
+}
+
+async fn stores_a_line_that_a_mapping_or_the_size_limit_refuses(client: Client) {
+    let properties = json!({"error": {"type": "boolean"}, "level": {"type": "long"}});
+    let body =
+        json!({"settings": {"mapping.ignore_malformed": false}, "mappings": {"properties": properties}});
+    client.fetch_json("PUT /strict", body).await;
+    client.fetch_json("POST /_syslog-ng/strict/_bulk", create_bulk(&[r#"{"level":"high"}"#])).await;
+    assert_eq!(list_sources(&client, "strict").await[0]["message"], r#"{"level":"high"}"#);
+
+    let line = "é\u{1}".repeat(2_200_000);
+    client.fetch_json("POST /_syslog-ng/oversized/_bulk", create_bulk(&[&line])).await;
+    let sources = list_sources(&client, "oversized").await;
+    let texts = sources.as_array().unwrap().iter().map(|source| source["message"].as_str().unwrap());
+    assert_eq!(texts.map(str::len).sum::<usize>(), line.len());
+}
+
+async fn applies_requirements_to_a_routed_name(client: Client) {
+    put_pipeline(&client, "require", json!([{"set": {"field": "_index", "copy_from": "target"}}])).await;
+    client.fetch_json("PUT /required-plain", json!({"aliases": {"required-alias": {}}})).await;
+    for (flag, target, expected_status) in [
+        ("require_alias", "required-missing", 404),
+        ("require_alias", "required-plain", 404),
+        ("require_alias", "required-alias", 201),
+        ("require_data_stream", "required-plain", 404),
+        ("require_data_stream", "required-stream", 201),
+    ] {
+        let request_line = format!("POST /required-entry/_doc?pipeline=require&{flag}");
+        assert_eq!(
+            client.send_request(&request_line, json!({"target": target})).await.status,
+            expected_status,
+            "{target}"
+        );
+    }
+    client.fetch_json("GET /_data_stream/required-stream", "").await;
+}
+
+async fn lifts_the_step_limit_for_a_sender_that_cannot_split(client: Client) {
+    put_pipeline(&client, "slow", json!([{"grok": {"field": "a", "patterns": ["(a|a)*[bc]"]}}])).await;
+    let bulk = create_bulk(&[json!({"a": "x".repeat(8) + &"a".repeat(40)}).to_string().as_str(); 300]);
+    client.assert_error("POST /slow/_bulk?pipeline=slow", &bulk, 413, "steps for this request").await;
+    client.fetch_json("POST /_syslog-ng/slow/_bulk?pipeline=slow", bulk).await;
+    assert_eq!(client.count_documents("slow").await, 300);
+}
+
+async fn separates_tenants(client: Client) {
+    let client = client.with_header("x-dunlin-index-prefix", "tenants-");
+    let tenants = ["team_a", "team-a", "Team_A", "team(a", "team~a", "team=28a", "team_a-b"];
+    for (tenant, protocol) in
+        tenants.into_iter().flat_map(|tenant| [(tenant, Protocol::Loki), (tenant, Protocol::Otlp)])
+    {
+        send_lines(&client.with_header("x-scope-orgid", tenant), protocol, "", &["api"]).await;
+    }
+    let indexes: Value = client.fetch_json("GET /tenants-*", "").await;
+    assert_eq!(list_keys(&indexes).len(), tenants.len());
+    for pattern in ["tenants-team_a-*", "tenants-team~a-*", "tenants-=54eam_=41-*"] {
+        assert_eq!(client.count_documents(pattern).await, 2, "{pattern}");
+    }
+    let long_tenant = client.with_header("x-scope-orgid", &"a".repeat(250));
+    assert_eq!(send_lines(&long_tenant, Protocol::Loki, "", &["api"]).await.0, 400);
+}
