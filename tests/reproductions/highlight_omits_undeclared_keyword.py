@@ -3,8 +3,6 @@
 The control declares the multi-field. The expected values are those of OpenSearch 3.5.
 """
 
-# Expected failure: always
-
 from collections.abc import Iterator
 from typing import Any
 

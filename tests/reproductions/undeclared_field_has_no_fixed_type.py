@@ -4,8 +4,6 @@ Triggers: a plain number or boolean in an array of strings, and a word as the `t
 The control avoids each. The expected values are those of OpenSearch 3.5.
 """
 
-# Expected failure: always
-
 from collections.abc import Iterator
 from typing import Any
 

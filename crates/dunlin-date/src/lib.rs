@@ -18,7 +18,7 @@ pub use format::DateFormat;
 pub use jiff::tz::TimeZone;
 pub use log_format::LogDateFormat;
 pub use log_timestamp::parse_log_timestamp;
-pub use rounding::{CalendarUnit, Interval, Rounding};
+pub use rounding::{BucketSpan, CalendarUnit, Interval, Rounding};
 pub use zone::{ZONE_OFFSETS, parse_time_zone};
 
 pub const NANOSECONDS_PER_MILLISECOND: i64 = 1_000_000;

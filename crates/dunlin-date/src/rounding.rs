@@ -1,7 +1,7 @@
 //! Bucket boundaries of a date histogram, in milliseconds since the epoch.
 //!
-//! Invariant: within the years -9999 to 9999, `round_down(time) <= time < next_bucket(time)`, and both are
-//! boundaries.
+//! Invariant: within the years -9999 to 9999, `round_down(time) <= time < find_span(time).end`. Where a zone's date
+//! runs backward a bucket has two intervals, so only [`Rounding::find_span`] may divide times into buckets.
 
 use jiff::ToSpan;
 use jiff::civil::Date;
@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::NANOSECONDS_PER_MILLISECOND;
 use crate::zone::{CYCLE_MILLISECONDS, clamp_instant, needs_earlier_cycle};
+
+/// The start of the year 9999, in which the next date may saturate.
+const MAX_CALENDAR_MILLISECONDS: i64 = 253_370_764_800_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum CalendarUnit {
@@ -49,6 +52,15 @@ pub struct Rounding {
     offset_milliseconds: i64,
 }
 
+/// Consecutive times in one bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BucketSpan {
+    /// The start of the bucket.
+    pub key: i64,
+    /// Exclusive. Later spans may have the same or an earlier key.
+    pub end: i64,
+}
+
 impl Rounding {
     /// Every boundary is shifted by `offset_milliseconds`.
     pub fn new(interval: Interval, zone: TimeZone, offset_milliseconds: i64) -> Self {
@@ -72,8 +84,46 @@ impl Rounding {
         start.saturating_add(self.offset_milliseconds)
     }
 
-    /// The start of the bucket after the one that contains `time`. It is at least `time + 1`.
+    /// The span that starts at `time`.
+    pub fn find_span(&self, time: i64) -> BucketSpan {
+        let (key, mut end) = (self.round_down(time), self.next_bucket(time));
+        if matches!(self.interval, Interval::Calendar(_)) {
+            let [start, next] = [time, end].map(|time| time.saturating_sub(self.offset_milliseconds));
+            if next <= start {
+                // The next date has begun once already, and begins again with the present offset.
+                end = end.saturating_add(self.get_zone_offset(next) - self.get_zone_offset(start));
+            }
+            if let Some(transition) = self.zone.following(convert_milliseconds(start)).next() {
+                let transition = transition.timestamp().as_millisecond();
+                end = end.min(if transition > start {
+                    transition.saturating_add(self.offset_milliseconds)
+                } else {
+                    end
+                });
+            }
+        }
+        BucketSpan { key, end: end.max(time.saturating_add(1)) }
+    }
+
+    /// The spans that have an item of a sequence which ascends in time, each with its first item. `find_first` returns the
+    /// first item at or after a time, and that item's time.
+    pub fn list_spans<Item>(
+        &self,
+        mut find_first: impl FnMut(i64) -> Option<(Item, i64)>,
+    ) -> impl Iterator<Item = (Item, BucketSpan)> {
+        let mut min_time = Some(i64::MIN);
+        std::iter::from_fn(move || {
+            let (item, time) = find_first(min_time.take()?)?;
+            let span = self.find_span(time);
+            min_time = (span.end < i64::MAX).then_some(span.end);
+            Some((item, span))
+        })
+    }
+
+    /// The start of the bucket after the one that contains `time`, or `i64::MAX` if there is none. It precedes a `time` whose
+    /// date has run backward.
     pub fn next_bucket(&self, time: i64) -> i64 {
+        let bucket_start = || self.round_down(time).saturating_sub(self.offset_milliseconds);
         let time = time.saturating_sub(self.offset_milliseconds);
         let start = match self.interval {
             Interval::Fixed(width) => self.find_next_fixed(time, width),
@@ -88,7 +138,8 @@ impl Rounding {
                 self.find_calendar_boundary(time, unit, |date| date.saturating_add(span))
             }
         };
-        if start > time { start.saturating_add(self.offset_milliseconds) } else { i64::MAX }
+        let has_next = start > time || start > bucket_start() && time < MAX_CALENDAR_MILLISECONDS;
+        if has_next { start.saturating_add(self.offset_milliseconds) } else { i64::MAX }
     }
 
     fn get_zone_offset(&self, time: i64) -> i64 {

@@ -100,3 +100,45 @@ fn buckets_tile_time_across_zone_transitions() {
         }
     }
 }
+
+#[test]
+fn spans_agree_with_rounding_each_minute_around_zone_transitions() {
+    let calendar_intervals = [CalendarUnit::Hour, CalendarUnit::Day, CalendarUnit::Week, CalendarUnit::Month];
+    let intervals = calendar_intervals
+        .map(Interval::Calendar)
+        .into_iter()
+        .chain([5_400_000, 86_400_000].map(Interval::Fixed));
+    for (zone, transition) in [
+        ("America/St_Johns", "2010-11-07T02:31:00Z"),
+        ("America/Goose_Bay", "2009-11-01T03:01:00Z"),
+        ("Antarctica/Casey", "2010-03-04T15:00:00Z"),
+        ("America/Havana", "2018-11-04T05:00:00Z"),
+        ("America/Sao_Paulo", "2018-11-04T03:00:00Z"),
+        ("Pacific/Apia", "2011-12-30T10:00:00Z"),
+    ] {
+        let transition = parse_instant(transition) / NANOSECONDS_PER_MILLISECOND;
+        let times = Vec::from_iter((-1_500..1_500).map(|minute| transition + minute * 60_000));
+        for (interval, offset) in
+            intervals.clone().flat_map(|interval| [(interval, 0), (interval, 1_800_000)])
+        {
+            let (rounding, mut span_count) =
+                (Rounding::new(interval, parse_time_zone(zone).unwrap(), offset), 0);
+            let find_first = |min_time| {
+                let index = times.partition_point(|&time| time < min_time);
+                Some((index, *times.get(index)?))
+            };
+            for (index, span) in rounding.list_spans(find_first) {
+                span_count += 1;
+                for &time in times[index..].iter().take_while(|&&time| time < span.end) {
+                    assert_eq!(rounding.round_down(time), span.key, "{zone} {interval:?} {offset} {time}");
+                    assert_eq!(
+                        rounding.next_bucket(time),
+                        rounding.next_bucket(span.key),
+                        "{zone} {interval:?} {time}"
+                    );
+                }
+            }
+            assert!(span_count < 60, "{zone} {interval:?} has {span_count} spans");
+        }
+    }
+}

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use dunlin_core::limits;
 use dunlin_log::LogConfig;
+use dunlin_segment::GroupLimits;
 
 #[derive(Clone, Debug)]
 pub struct IndexerConfig {
@@ -49,6 +50,8 @@ pub struct IndexerConfig {
     pub min_id_window_seconds: u32,
     /// The input of one merge, and so the size of a segment.
     pub max_merge_bytes: u64,
+    /// Tests lower them, so that few rows have several groups, filters and stored counts.
+    pub group_limits: GroupLimits,
     /// A shard builds an id directory once this many settled segments are in none.
     pub min_directory_segment_count: usize,
     /// A segment of current or still arriving lines is settled only if it has a row older than this.
@@ -105,6 +108,7 @@ impl Default for IndexerConfig {
             max_exact_create_cost: 128_000_000,
             min_id_window_seconds: limits::MIN_ID_WINDOW_SECONDS,
             max_merge_bytes: 128 << 20,
+            group_limits: GroupLimits::default(),
             min_directory_segment_count: 8,
             directory_row_age: Duration::from_secs(3_600),
             directory_quiet_period: Duration::from_secs(60),

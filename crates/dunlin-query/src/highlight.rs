@@ -83,7 +83,9 @@ fn visit_field_leaves<'a>(node: &'a Node, path: &'a str, field: &str, visit: &mu
             SelectedFields::One { .. } => {}
             SelectedFields::Pattern(pattern) => {
                 let mut fields = Vec::new();
-                pattern.collect_fields(path, &mut fields);
+                // A range on a pattern does not compare the `.keyword` as text.
+                let is_range = matches!(&pattern.keyword, Node::Leaf(leaf) if matches!(&**leaf, Leaf::Pattern(_, matcher) if matcher.is_range()));
+                pattern.collect_selected_fields(path, is_range, &mut fields);
                 let selected =
                     fields.iter().filter(|entry| field.strip_prefix(entry.0.name.0) == Some(entry.0.name.1));
                 selected.for_each(|entry| entry.1.visit_positive_leaves(visit));

@@ -29,7 +29,7 @@ const MAX_INTERVAL_SIZE: u64 = 10_000;
 pub(crate) struct TermMatcher {
     /// Every matching term starts with it, so only that part of a dictionary is read.
     prefix: String,
-    /// Lowercase ASCII. If there are any, the lowercased form of every matching term contains one.
+    /// Lowercase ASCII. If there are any, the lowercased or case-folded form of every matching term contains one.
     substrings: Vec<String>,
     test: TermTest,
 }
@@ -83,6 +83,15 @@ impl TermMatcher {
     /// The terms, if the matcher is a set of them.
     pub fn get_term_set(&self) -> Option<&HashSet<String>> {
         if let TermTest::Set(terms) = &self.test { Some(terms) } else { None }
+    }
+
+    pub fn is_range(&self) -> bool {
+        matches!(self.test, TermTest::Range(..))
+    }
+
+    #[cfg(test)]
+    pub fn with_substring(self, substring: &str) -> Self {
+        Self { substrings: vec![substring.to_owned()], ..self }
     }
 
     pub fn get_phrase(&self) -> Option<&Phrase> {

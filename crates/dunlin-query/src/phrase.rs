@@ -38,11 +38,22 @@ type TokenLists = Vec<Vec<(i64, Range<usize>)>>;
 const POSITION_GAP: i64 = 100;
 
 /// The tokens of one row that pass the tests of a phrase.
-#[derive(Default)]
 pub(crate) struct PhrasePositions {
     lists: TokenLists,
     next_position: i64,
     pub token_count: u32,
+}
+
+impl PhrasePositions {
+    pub fn new(phrase: &Phrase) -> Self {
+        Self { lists: vec![Vec::new(); phrase.tests.len()], next_position: 0, token_count: 0 }
+    }
+
+    /// Leaves the positions of `text`, a number or a boolean between the strings of a row.
+    pub fn skip_value(&mut self, text: &str) {
+        tokenize(text, |_, _| self.next_position += 1);
+        self.next_position += POSITION_GAP;
+    }
 }
 
 /// A single token is a phrase too.
@@ -95,6 +106,11 @@ impl Phrase {
             // No word is split, so the other phrase finds every occurrence.
             true => {}
         }
+    }
+
+    /// Whether an occurrence can have tokens of several values of an array.
+    pub fn may_span_values(&self) -> bool {
+        self.slop > 0 && i64::from(self.slop) + self.tests.len() as i64 > POSITION_GAP
     }
 
     pub fn has_occurrence(&self, text: &str) -> bool {
@@ -157,7 +173,6 @@ impl Phrase {
     /// Appends `text`, the next value of a row, to `positions`.
     pub fn append_positions(&self, text: &str, positions: &mut PhrasePositions) {
         let (lists, token_count) = self.list_matching_tokens(text);
-        positions.lists.resize(lists.len(), Vec::new());
         for (output, list) in positions.lists.iter_mut().zip(lists) {
             output.extend(
                 list.into_iter().map(|(position, range)| (positions.next_position + position, range)),

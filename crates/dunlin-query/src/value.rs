@@ -76,6 +76,20 @@ impl Value {
         }
     }
 
+    /// Chooses between this value and the equal `other`, so that the shown type does not depend on the order of merges: a date
+    /// before a float, and that before an integer.
+    pub(crate) fn unify_type(&mut self, other: &Self) {
+        let rank_type = |value: &Self| match value {
+            Self::Date(_) => 3,
+            Self::DateNanos(_) => 2,
+            Self::Float(_) => 1,
+            _ => 0,
+        };
+        if rank_type(other) > rank_type(self) {
+            self.clone_from(other);
+        }
+    }
+
     pub(crate) fn from_integer(integer: i128) -> Self {
         match (i64::try_from(integer), u64::try_from(integer)) {
             (Ok(integer), _) => Self::Integer(integer),

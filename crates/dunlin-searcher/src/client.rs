@@ -65,6 +65,7 @@ pub struct SearchClient {
     pub(crate) departures: Arc<DepartureTracker>,
     wide_admission: Arc<WideAdmission>,
     min_set_index_count: usize,
+    scans_rows: bool,
     /// Dangling on an indexer.
     local_node: Weak<SearcherNode>,
 }
@@ -104,6 +105,7 @@ impl SearchClient {
             located_holders: Arc::new(create_cache(1 << 20, |_| 0)),
             wide_admission: Arc::default(),
             min_set_index_count: config.min_set_index_count,
+            scans_rows: config.scans_rows,
             local_node,
         }
     }
@@ -150,7 +152,8 @@ impl SearchClient {
     async fn run_search(&self, call: SearchCall) -> Result<SearchResponse> {
         let SearchCall { target, request, mut options } = call;
         request.validate()?;
-        let mut request = Arc::new(request);
+        let mut request =
+            Arc::new(SearchRequest { scans_rows: request.scans_rows || self.scans_rows, ..request });
         if let SearchTarget::PointInTime { id, keep_alive } = &target {
             // Rare branches are boxed, since every search moves the whole future several times.
             return Box::pin(self.search_point_in_time(id, *keep_alive, request, options)).await;

@@ -18,8 +18,6 @@ use crate::SearcherConfig;
 use crate::config::RECENT_SPAN;
 use crate::runs::Run;
 
-/// A smaller segment is scanned about as fast as its indexes are opened.
-const MIN_INDEXED_ROWS: u32 = 1_024;
 /// The table entries and the scan counters of one segment.
 const SEGMENT_OVERHEAD_BYTES: usize = 1_024;
 /// The working set forgets a chunk that no search reads for 5 minutes, and a new replica would then not load it. So
@@ -217,6 +215,7 @@ impl State {
 pub(crate) struct ColumnIndexCache {
     state: RwLock<State>,
     builds_eagerly: bool,
+    min_row_count: u32,
 }
 
 /// One search's reference to the indexes of a segment.
@@ -232,7 +231,7 @@ impl ColumnIndexCache {
         let (capacity_bytes, builds_eagerly) =
             (config.run_cache_bytes as usize, config.builds_indexes_eagerly);
         let state = RwLock::new(State { capacity_bytes, ..State::default() });
-        Self { state, builds_eagerly }
+        Self { state, builds_eagerly, min_row_count: config.min_indexed_segment_rows }
     }
 
     pub(crate) fn count_bytes(&self) -> u64 {
@@ -247,7 +246,7 @@ impl ColumnIndexCache {
         build_mode: BuildMode,
     ) -> Option<IndexHandle<'_>> {
         let (id, row_count, end_time) = (summary.id, summary.row_count, summary.time_range.end);
-        if row_count < MIN_INDEXED_ROWS && !self.builds_eagerly {
+        if row_count < self.min_row_count && !self.builds_eagerly {
             return None;
         }
         let id = (id, false);
@@ -447,7 +446,7 @@ mod tests {
     fn create_summary(number: u64) -> SegmentSummary {
         SegmentSummary {
             id: SegmentId { number, ..SegmentId::default() },
-            row_count: MIN_INDEXED_ROWS,
+            row_count: SearcherConfig::default().min_indexed_segment_rows,
             time_range: TimeRange { start: 0, end: number as Timestamp },
             byte_count: 0,
             min_sequence: Default::default(),

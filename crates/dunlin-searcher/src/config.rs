@@ -31,6 +31,15 @@ pub struct SearcherConfig {
     /// Builds each of them at its first use, on segments of any size. Tests turn it on to exercise them; it wastes
     /// builds on searches that never recur. See `journal/column-indexes.md`.
     pub builds_indexes_eagerly: bool,
+    /// A segment with fewer rows has none of them.
+    pub min_indexed_segment_rows: u32,
+    /// For tests: each search that this node receives evaluates every row. See [`dunlin_query::SearchRequest::scans_rows`].
+    pub scans_rows: bool,
+    /// A part of a segment that is cached by itself has at least about this many rows, since each boundary reads one row
+    /// group twice.
+    pub min_part_rows: u64,
+    /// A segment that is expected to take longer runs on the CPU pool, where it cannot delay I/O.
+    pub max_inline_duration: Duration,
     /// A segment with fewer bytes and fewer rows joins no run. Indexers merge no recent segment of either default again.
     pub min_run_segment_bytes: u64,
     pub min_run_segment_rows: u32,
@@ -113,6 +122,10 @@ impl Default for SearcherConfig {
             scheduler: SchedulerConfig::default(),
             probe_delay: Duration::from_millis(40),
             builds_indexes_eagerly: false,
+            min_indexed_segment_rows: 1_024,
+            scans_rows: false,
+            min_part_rows: 16_384,
+            max_inline_duration: Duration::from_millis(4),
             min_run_segment_bytes: 4 << 20,
             min_run_segment_rows: 32_768,
             max_run_segment_count: 12,

@@ -69,6 +69,7 @@ impl RowFetch<'_> {
                 let FetchTask { segment, rows } = &self.request.tasks[job.task_index];
                 match results.next().flatten().filter(|fetched| fetched.len() == rows.len()) {
                     Some(fetched) => {
+                        dunlin_segment::Shortcut::OwnerFetch.record_use();
                         ticket
                             .limits
                             .reserve_source_bytes(fetched.iter().map(|row| row.source.len()).sum())?;
@@ -211,20 +212,27 @@ impl SearcherNode {
         let create_job =
             |(task_index, task): (_, &FetchTask)| SegmentJob::new(task_index, &task.segment, wall_time);
         let jobs = request.tasks.iter().enumerate().map(create_job).collect();
+        let fetch =
+            &RowFetch { node: self, request, results: Mutex::default(), large_jobs: Mutex::default() };
         let serve = |_| async move {
-            let fetch =
-                RowFetch { node: self, request, results: Mutex::default(), large_jobs: Mutex::default() };
-            self.run_jobs(&fetch, jobs, &mut slot).await?;
+            self.run_jobs(fetch, jobs, &mut slot).await?;
             let large_jobs = std::mem::take(&mut *fetch.large_jobs.lock());
             for job in large_jobs {
                 let result = (job.task_index, Box::pin(fetch.read_rows_in_batches(&mut slot, job)).await);
                 fetch.results.lock().push(result);
             }
-            let mut results = fetch.results.into_inner();
-            results.sort_unstable_by_key(|(task_index, _)| *task_index);
-            Ok(FetchResponse(results.into_iter().map(|(_, rows)| rows).collect()))
+            Ok(())
         };
-        self.run_with_deadline(&request.header, serve).await
+        // The rows of the finished tasks outlast the timeout of the others.
+        let failure = match self.run_with_deadline(&request.header, serve).await {
+            Err(error) if !is_segment_failure(&error) || fetch.results.lock().is_empty() => {
+                return Err(error);
+            }
+            served => served.err(),
+        };
+        let mut results = HashMap::from_iter(std::mem::take(&mut *fetch.results.lock()));
+        let take_result = |task_index| results.remove(&task_index).or_else(|| failure.clone().map(Err));
+        Ok(FetchResponse((0..request.tasks.len()).filter_map(take_result).collect()))
     }
 
     /// Returns the rows of every hit of `result` by segment, ascending.
@@ -250,7 +258,7 @@ impl SearcherNode {
         let placement = placement.place_fetches(|segment| rows_by_segment.contains_key(&segment));
         let (local_tasks, groups) = self.group_tasks(&placement, None);
         let ticket = slot.ticket;
-        let header = self.create_header(ticket, deadline + FETCH_GRACE_PERIOD);
+        let header = self.create_header(ticket, deadline);
         let mut create_request = |task_indexes: &[usize]| {
             let header = header.clone();
             let create_task = |task_index: &usize| {

@@ -24,6 +24,7 @@ pub(crate) fn combine_filters(indexes: &[SearchIndex]) -> Option<Query> {
             predicate: Predicate::Terms(names),
             tie_breaker: 0.0,
             is_lenient: false,
+            checks_date_bounds: false,
         });
         Query::Bool(BoolQuery {
             filter: [is_in_group].into_iter().chain(filter.clone()).collect(),

@@ -31,6 +31,7 @@ use dunlin_query::{
 };
 use dunlin_scheduler::{InlineSlot, SearchClass, Ticket};
 use dunlin_schema::FieldKinds;
+use dunlin_segment::Shortcut;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -54,8 +55,6 @@ const PRIOR_COST: (Duration, u64) = (Duration::from_micros(400), 400_000);
 /// The first round of a search that may end early, since later segments may never be needed.
 const FIRST_ROUND_BYTES: u64 = 8 << 20;
 
-/// A part of a segment has at least about this many rows, since each boundary reads one row group twice.
-const MIN_PART_ROWS: u64 = 16_384;
 /// The shortest part, 8.6 s, is about the interval at which dashboards refresh.
 const MIN_PART_BITS: u32 = 33;
 
@@ -92,15 +91,15 @@ pub(crate) fn estimate_row_count(entry: &SegmentEntry, time_range: TimeRange) ->
 /// The oldest segment of a range is usually the largest, and a moving range cuts it differently each time.
 /// Splitting at `time_range.start` rounded up to successive powers of two gives parts that a later start
 /// shares, so only the shortest ones are searched again.
-fn list_split_times(entry: &SegmentEntry, time_range: TimeRange) -> Vec<Timestamp> {
+fn list_split_times(entry: &SegmentEntry, time_range: TimeRange, min_part_rows: u64) -> Vec<Timestamp> {
     let searched = time_range.intersect(entry.summary.time_range);
     let row_count = estimate_row_count(entry, time_range);
-    if time_range.start <= entry.summary.time_range.start || row_count < 3 * MIN_PART_ROWS {
+    if time_range.start <= entry.summary.time_range.start || row_count < 3 * min_part_rows {
         return Vec::new();
     }
     // The whole segment's density, so that the parts do not depend on the range.
     let span = entry.summary.time_range.end.abs_diff(entry.summary.time_range.start);
-    let min_length = span / (u64::from(entry.summary.row_count) / MIN_PART_ROWS);
+    let min_length = span / (u64::from(entry.summary.row_count) / min_part_rows);
     let round_up = |bits: u32| (searched.start | ((1 << bits) - 1)).checked_add(1);
     let mut times: Vec<_> = (min_length.max(1).ilog2().max(MIN_PART_BITS)..62)
         .map_while(|bits| round_up(bits).filter(|time| *time <= searched.end))
@@ -268,7 +267,9 @@ impl<'a> Execution<'a> {
         };
         // So are searches of many indexes, each of which would add thousands of entries.
         let is_likely_repeated = request.size == 0 && !is_set;
-        let results = node.results.as_ref().filter(|_| is_likely_repeated || is_repeated());
+        let may_use_caches = plans.iter().all(|plan| plan.may_use_caches());
+        let results =
+            node.results.as_ref().filter(|_| may_use_caches && (is_likely_repeated || is_repeated()));
         let memory = ticket.limits.memory.create_part();
         let progress = Mutex::new(Progress { memory, response: LeafResponse::default(), cost: PRIOR_COST });
 
@@ -457,10 +458,11 @@ impl<'a> Execution<'a> {
             let mut job = SegmentJob::new(task_index, task, wall_time);
             job.run_role = run_role;
             if self.results.is_some() && self.request.kind == RequestKind::Search {
-                for start in list_split_times(&task.entry, self.plans[task.index as usize].get_time_range())
-                    .into_iter()
-                    .rev()
+                let time_range = self.plans[task.index as usize].get_time_range();
+                for start in
+                    list_split_times(&task.entry, time_range, node.config.min_part_rows).into_iter().rev()
                 {
+                    Shortcut::SplitSegment.record_use();
                     let mut newer_part = job.clone();
                     (newer_part.time_range.start, job.time_range.end) = (start, start - 1);
                     jobs.push(newer_part);
@@ -507,6 +509,7 @@ impl<'a> Execution<'a> {
 
     pub(crate) fn merge_cached_result(&self, result: &PartialResult) -> Result<()> {
         self.node.metrics.result_cache_hits.inc();
+        Shortcut::ResultCache.record_use();
         self.ticket.limits.read_counts.lock().cached_result_count += 1;
         self.merge_result(result, Duration::ZERO)
     }

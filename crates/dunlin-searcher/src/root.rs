@@ -21,7 +21,7 @@ use dunlin_cluster::UnitKey;
 use dunlin_core::limits::MAX_SEARCH_DURATION;
 use dunlin_core::limits::VIEW_TIMEOUT;
 use dunlin_core::{
-    Error, ErrorKind, HashMap, MonotonicTime, Result, SegmentId, ShardId, StepOptions, TimeRange,
+    Error, ErrorKind, HashSet, MonotonicTime, Result, SegmentId, ShardId, StepOptions, TimeRange,
     format_error,
 };
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
@@ -33,6 +33,7 @@ use futures::future::{maybe_done, try_join_all};
 
 use crate::dispatch::TaskGroup;
 use crate::fan_out::FanOut;
+use crate::fetch::FETCH_GRACE_PERIOD;
 use crate::leaf::{Execution, create_step_options, is_segment_failure};
 use crate::load_meter::RequestCost;
 use crate::messages::{LeafRequest, RootRequest, RootResponse, RootTarget, SegmentTask};
@@ -52,8 +53,11 @@ const MAX_RESTART_COUNT: u32 = 10;
 const MAX_STALE_RESTART_COUNT: u32 = 1;
 /// From this restart on a search waits for a commit, since it is too slow for fresh segments to last.
 const COMMITTED_RESTART_COUNT: u32 = 6;
-/// A partial search runs again without a segment whose rows cannot be fetched. Past this many, it only omits their hits.
+/// A partial search runs again without a segment whose rows cannot be fetched. Past this many, it omits more segments at once.
 const MAX_EXCLUDED_SEGMENT_COUNT: usize = 64;
+/// The end of [`FETCH_GRACE_PERIOD`] is reserved for this many of those attempts, each with its fetch.
+const LATE_ATTEMPT_COUNT: u32 = 2;
+const LATE_ATTEMPT_DURATION: Duration = Duration::from_millis(400);
 
 /// The state of one search on its root.
 struct RootSearch<'a> {
@@ -76,6 +80,19 @@ struct Outcome {
     failures: BTreeMap<(u32, ShardId), Error>,
     timed_out: bool,
     leaf_count: u32,
+}
+
+/// What one attempt to search a snapshot and fetch its hits passes to the next.
+#[derive(Default)]
+struct Attempt {
+    /// The segments that are not searched.
+    excluded: HashSet<SegmentId>,
+    /// By index and shard, why it has such segments.
+    failures: BTreeMap<(u32, ShardId), Error>,
+    /// Those that supplied rows to the last attempt.
+    fetched_segments: Vec<SegmentId>,
+    fetch_deadline: MonotonicTime,
+    timed_out: bool,
 }
 
 /// Names the cause of a search that cannot be complete.
@@ -202,6 +219,7 @@ impl RootSearch<'_> {
         let mut restart_count = 0;
         // The last restarts need committed views, which sets do not have.
         while self.indexes.len() >= self.node.config.min_set_index_count
+            && !self.request.scans_rows
             && restart_count < COMMITTED_RESTART_COUNT
         {
             match Box::pin(self.search_by_set(restart_count)).await {
@@ -309,110 +327,163 @@ impl RootSearch<'_> {
         Ok((response, call_count))
     }
 
+    /// A partial search runs again without the segments whose hits it cannot fetch, so that its hits, total and aggregations
+    /// describe the same rows.
     async fn search_and_fetch(
         &self,
         snapshot: &Snapshot,
         view_failures: BTreeMap<(u32, ShardId), Error>,
         may_restart: bool,
     ) -> Result<(SearchResponse, u32)> {
+        let environment = &self.node.environment;
+        let late_duration = LATE_ATTEMPT_DURATION * u32::from(self.options.allow_partial_results);
+        let mut attempt = Attempt {
+            fetch_deadline: self.deadline + (FETCH_GRACE_PERIOD - late_duration * LATE_ATTEMPT_COUNT),
+            ..Attempt::default()
+        };
+        let (mut late_ticket, mut late_count, mut deadline) = (None, 0, self.deadline);
+        loop {
+            let (start_time, excluded_count) = (environment.get_monotonic_time(), attempt.excluded.len());
+            let search =
+                RootSearch { ticket: late_ticket.as_ref().unwrap_or(self.ticket), deadline, ..*self };
+            if let Some(searched) =
+                search.attempt_search(snapshot, &view_failures, may_restart, &mut attempt).await?
+            {
+                return Ok(searched);
+            }
+            let now = environment.get_monotonic_time();
+            attempt.timed_out |= self.deadline - now <= now - start_time;
+            if !attempt.timed_out && excluded_count < MAX_EXCLUDED_SEGMENT_COUNT {
+                continue;
+            }
+            // The second of these attempts keeps only the segments that have supplied rows, and the third none.
+            late_count += 1;
+            if late_count > 1 {
+                let is_kept = |segment: &_| {
+                    late_count == LATE_ATTEMPT_COUNT && attempt.fetched_segments.contains(segment)
+                };
+                let error = format_error!(
+                    Unavailable,
+                    "segments were omitted because the hits of others could not be fetched"
+                );
+                for part in &snapshot.parts {
+                    for segment in
+                        part.segments.iter().map(|entry| entry.summary.id).filter(|segment| !is_kept(segment))
+                    {
+                        attempt.excluded.insert(segment);
+                        attempt.failures.entry((part.index, part.shard)).or_insert_with(|| error.clone());
+                    }
+                }
+            }
+            if attempt.timed_out {
+                (deadline, attempt.fetch_deadline) =
+                    (now + LATE_ATTEMPT_DURATION / 2, now + LATE_ATTEMPT_DURATION);
+                let header = self.node.create_header(self.ticket, deadline);
+                late_ticket = Some(self.node.admit_from_header(&header)?);
+            }
+        }
+    }
+
+    /// Returns `None` if it has added segments to `attempt.excluded`.
+    async fn attempt_search(
+        &self,
+        snapshot: &Snapshot,
+        view_failures: &BTreeMap<(u32, ShardId), Error>,
+        may_restart: bool,
+        attempt: &mut Attempt,
+    ) -> Result<Option<(SearchResponse, u32)>> {
         let needs_restart = |index: u32, shard: ShardId, error: &Error| {
             may_restart
                 && error.kind == ErrorKind::SegmentUnavailable
                 && !view_failures.contains_key(&(index, shard))
         };
-        let mut excluded = HashMap::<SegmentId, (u32, Error)>::default();
-        loop {
-            let start_time = self.node.environment.get_monotonic_time();
-            let mut slot = InlineSlot::new(self.ticket);
-            slot.acquire().await;
-            let mut placement = self.node.create_placement(self.unit, self.indexes, self.time_range);
-            placement.add_snapshot(snapshot, self.request, |id| excluded.contains_key(&id));
-            let mut outcome = Outcome { failures: view_failures.clone(), ..Outcome::default() };
-            for (segment, (index, error)) in &excluded {
-                outcome.failures.insert((*index, segment.shard), error.clone());
-            }
-            let mut request = self.request.clone();
-            if request.needs_term_listing() && self.time_range != TimeRange::ALL {
-                let mut placement = self.node.create_placement(self.unit, self.indexes, TimeRange::ALL);
-                placement.add_snapshot(snapshot, self.request, |id| excluded.contains_key(&id));
-                let request = Arc::make_mut(&mut request);
-                Box::pin(self.list_zero_count_terms(
-                    &placement,
-                    request,
-                    &mut slot,
-                    &mut outcome,
-                    &needs_restart,
-                ))
-                .await?;
-            }
-            if request.needs_survey() {
-                let (segments, request) =
-                    ((snapshot, |id| excluded.contains_key(&id)), Arc::make_mut(&mut request));
-                Box::pin(self.run_survey(segments, request, &mut slot, &mut outcome, &needs_restart)).await?;
-            }
-            if request.needs_statistics() {
-                let statistics_request = Arc::new(request.create_statistics_request());
-                let statistics = self
-                    .run_pass(&placement, &statistics_request, &mut slot, &mut outcome, &needs_restart)
-                    .await?
-                    .statistics;
-                Arc::make_mut(&mut request).statistics = Some(statistics);
-            }
-            let mut result =
-                self.run_search_passes(&placement, &request, &mut slot, &mut outcome, &needs_restart).await?;
-            result.hits.extend_from_slice(&self.options.known_hits);
-            let (mut rows, excluded_count) = (Vec::new(), excluded.len());
-            let fetch =
-                self.node.fetch_hit_rows(slot, self.deadline, &placement, &result, &self.options.hit_content);
-            for (segment, fetched) in self.ticket.measure_phase(Phase::Fetch, fetch).await? {
-                let error = match fetched {
-                    Ok(fetched) => {
-                        rows.extend(fetched);
-                        continue;
-                    }
-                    Err(error) => error,
-                };
-                let task = placement.tasks.iter().find(|task| task.entry.summary.id == segment);
-                task.iter().for_each(|task| record_store_failure(self.ticket, &task.entry, &error));
-                let index = task.map_or(0, |task| task.index);
-                if !self.options.allow_partial_results
-                    || !is_segment_failure(&error)
-                    || needs_restart(index, segment.shard, &error)
-                {
-                    return Err(error);
-                }
-                outcome.failures.entry((index, segment.shard)).or_insert_with(|| error.clone());
-                excluded.insert(segment, (index, error));
-            }
-            if excluded.len() > excluded_count {
-                let now = self.node.environment.get_monotonic_time();
-                outcome.timed_out |= self.deadline - now <= now - start_time;
-                if !outcome.timed_out && excluded_count < MAX_EXCLUDED_SEGMENT_COUNT {
+        let Attempt { excluded, failures, fetched_segments, fetch_deadline, timed_out } = attempt;
+        let mut slot = InlineSlot::new(self.ticket);
+        slot.acquire().await;
+        let mut placement = self.node.create_placement(self.unit, self.indexes, self.time_range);
+        placement.add_snapshot(snapshot, self.request, |id| excluded.contains(&id));
+        let mut outcome =
+            Outcome { failures: view_failures.clone(), timed_out: *timed_out, ..Outcome::default() };
+        outcome.failures.extend(failures.clone());
+        let mut request = self.request.clone();
+        if self.needs_listing_pass() {
+            let mut placement = self.node.create_placement(self.unit, self.indexes, TimeRange::ALL);
+            placement.add_snapshot(snapshot, self.request, |id| excluded.contains(&id));
+            let request = Arc::make_mut(&mut request);
+            Box::pin(self.list_zero_count_terms(
+                &placement,
+                request,
+                &mut slot,
+                &mut outcome,
+                &needs_restart,
+            ))
+            .await?;
+        }
+        if request.needs_survey() {
+            let (segments, request) = ((snapshot, |id| excluded.contains(&id)), Arc::make_mut(&mut request));
+            Box::pin(self.run_survey(segments, request, &mut slot, &mut outcome, &needs_restart)).await?;
+        }
+        if request.needs_statistics() {
+            let statistics_request = Arc::new(request.create_statistics_request());
+            let statistics = self
+                .run_pass(&placement, &statistics_request, &mut slot, &mut outcome, &needs_restart)
+                .await?
+                .statistics;
+            Arc::make_mut(&mut request).statistics = Some(statistics);
+        }
+        let mut result =
+            self.run_search_passes(&placement, &request, &mut slot, &mut outcome, &needs_restart).await?;
+        result.hits.extend_from_slice(&self.options.known_hits);
+        result.hits.retain(|hit| !excluded.contains(&hit.segment));
+        fetched_segments.clear();
+        let (mut rows, excluded_count) = (Vec::new(), excluded.len());
+        let fetch =
+            self.node.fetch_hit_rows(slot, *fetch_deadline, &placement, &result, &self.options.hit_content);
+        for (segment, fetched) in self.ticket.measure_phase(Phase::Fetch, fetch).await? {
+            let error = match fetched {
+                Ok(fetched) => {
+                    rows.extend(fetched);
+                    fetched_segments.push(segment);
                     continue;
                 }
-                result.retain_hits(&|hit| !excluded.contains_key(&hit.segment));
+                Err(error) => error,
+            };
+            let task = placement.tasks.iter().find(|task| task.entry.summary.id == segment);
+            task.iter().for_each(|task| record_store_failure(self.ticket, &task.entry, &error));
+            let index = task.map_or(0, |task| task.index);
+            if !self.options.allow_partial_results
+                || !is_segment_failure(&error)
+                || needs_restart(index, segment.shard, &error)
+            {
+                return Err(error);
             }
-            let mut session = self.options.session.clone();
-            session.merge_token(&snapshot.sequences);
-            let create_failure = |((index, shard), error): ((u32, ShardId), Error)| ShardFailure {
-                index_name: self.indexes[index as usize].name.clone(),
-                shard,
-                error,
-                stale_age: None,
-            };
-            let response = SearchResponse {
-                result,
-                indexes: Vec::new(),
-                field_kinds: Vec::new(),
-                rows,
-                shard_count: snapshot.parts.len() as u32,
-                failures: outcome.failures.into_iter().map(create_failure).collect(),
-                timed_out: outcome.timed_out,
-                profile: None,
-                session,
-            };
-            return Ok((response, outcome.leaf_count));
+            excluded.insert(segment);
+            failures.entry((index, segment.shard)).or_insert(error);
         }
+        if excluded.len() > excluded_count {
+            *timed_out = outcome.timed_out;
+            return Ok(None);
+        }
+        let mut session = self.options.session.clone();
+        session.merge_token(&snapshot.sequences);
+        let create_failure = |((index, shard), error): ((u32, ShardId), Error)| ShardFailure {
+            index_name: self.indexes[index as usize].name.clone(),
+            shard,
+            error,
+            stale_age: None,
+        };
+        let response = SearchResponse {
+            result,
+            indexes: Vec::new(),
+            field_kinds: Vec::new(),
+            rows,
+            shard_count: snapshot.parts.len() as u32,
+            failures: outcome.failures.into_iter().map(create_failure).collect(),
+            timed_out: outcome.timed_out,
+            profile: None,
+            session,
+        };
+        Ok(Some((response, outcome.leaf_count)))
     }
 
     /// Runs `request` on every task of `placement`, until the deadline.

@@ -110,7 +110,7 @@ pub(crate) fn compute_time_range(
 const MIN_BREADTH_FIRST_LEVELS: usize = 4;
 
 pub(crate) fn starts_breadth_first(request: &SearchRequest) -> bool {
-    request.count_terms_levels() >= MIN_BREADTH_FIRST_LEVELS
+    request.count_terms_levels() >= MIN_BREADTH_FIRST_LEVELS && !request.scans_rows
 }
 
 fn has_top_hits(aggregations: &[Aggregation]) -> bool {
@@ -130,6 +130,7 @@ pub(crate) fn can_search_by_shard(
         && is_recent
         && request.kind == RequestKind::Search
         && !(options.wait_for_writes
+            || request.scans_rows
             || request.needs_statistics()
             || request.needs_survey()
             || starts_breadth_first(request)

@@ -135,11 +135,12 @@ pub fn build_segments(
     mapping: &Mapping,
     rows: &[InputRow<'_>],
     novel_rows: &mut NovelRows,
+    limits: GroupLimits,
 ) -> Result<Vec<(BuiltSegment, Vec<u64>)>> {
     let order = sort_rows(rows);
     let (mut pending, mut segments) = (PendingRows::new(rows, &order), Vec::with_capacity(1));
     while !pending.order.is_empty() {
-        let (order, limits) = (pending.order, GroupLimits::default());
+        let order = pending.order;
         let built = pending.build_next_segment(
             allocate_id(),
             mapping,

@@ -24,7 +24,7 @@ use self::postings::CodePostings;
 pub use self::row_filter::RowFilter;
 pub use self::run::{RunLayout, RunSegments, SegmentVisitor};
 pub use self::source::{ColumnStatistics, IndexSource};
-use crate::{ColumnId, ColumnInfo, PackedArray, ReadError, ReadResult};
+use crate::{ColumnId, ColumnInfo, PackedArray, ReadError, ReadResult, Shortcut};
 
 /// A larger segment has no indexes: a build would hold too much temporary memory.
 pub const MAX_INDEXED_ROWS: u32 = 1 << 22;
@@ -75,6 +75,17 @@ impl IndexKey {
             Self::Postings(_) => IndexRank::Postings,
             Self::Projection(..) => IndexRank::Projection,
             _ => IndexRank::Primary,
+        }
+    }
+
+    fn get_shortcut(self) -> Shortcut {
+        match self {
+            Self::Values(_) => Shortcut::ValueIndex,
+            Self::Words(_) => Shortcut::WordIndex,
+            Self::HashedPostings(_) => Shortcut::HashedPostings,
+            Self::LetterPairs => Shortcut::LetterPairs,
+            Self::Postings(_) => Shortcut::CodePostings,
+            Self::Projection(..) => Shortcut::Projection,
         }
     }
 
@@ -250,7 +261,10 @@ impl IndexReader<'_> {
                 slots.push(Slot::Counting { scanned_row_count: 0 });
             }
             match &mut slots[position] {
-                Slot::Built(index) => return Ok(index.clone().downcast().ok()),
+                Slot::Built(index) => {
+                    key.get_shortcut().record_use();
+                    return Ok(index.clone().downcast().ok());
+                }
                 Slot::Unavailable => return Ok(None),
                 Slot::Counting { scanned_row_count } => {
                     *scanned_row_count += self.rows.len() as u64;

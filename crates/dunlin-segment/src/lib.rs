@@ -29,6 +29,7 @@ mod read;
 mod row_keys;
 mod section;
 mod shapes;
+mod shortcut;
 
 pub use analyzer::{
     MAX_TOKEN_CHARACTERS, append_lowercase, classify_token, convert_to_str, tokenize, tokenize_unsplit,
@@ -72,3 +73,4 @@ pub use read::{
 pub use row_keys::{
     KeyFilter, NumberBounds, PathHash, RowKeys, append_string_keys, append_token_keys, extend_bounds,
 };
+pub use shortcut::Shortcut;

@@ -116,5 +116,5 @@ fn read_text_query(
         match_type.build_predicate(options, slop)
     };
     let is_lenient = take_leniency(object, &fields)?;
-    Ok(Query::Field(FieldQuery { fields, predicate, tie_breaker, is_lenient }))
+    Ok(Query::Field(FieldQuery { fields, predicate, tie_breaker, is_lenient, checks_date_bounds: false }))
 }

@@ -64,9 +64,11 @@ pub(super) fn select_field(pattern: &str) -> Vec<FieldPattern> {
 /// Reads `lenient`, which is on by default when all fields are searched.
 pub(super) fn take_leniency(object: &mut ObjectReader, fields: &[FieldPattern]) -> Result<bool> {
     let is_lenient = object.take_value("lenient", Node::read_boolean)?;
-    Ok(is_lenient.unwrap_or_else(|| {
-        fields.iter().any(|field| matches!(&*field.pattern, "*" | DEFAULT_FIELDS_PATTERN))
-    }))
+    Ok(is_lenient.unwrap_or_else(|| is_lenient_by_default(fields)))
+}
+
+pub(super) fn is_lenient_by_default(fields: &[FieldPattern]) -> bool {
+    fields.iter().any(|field| matches!(&*field.pattern, "*" | DEFAULT_FIELDS_PATTERN))
 }
 
 pub(super) fn read_minimum_should_match(node: Node) -> Result<MinimumShouldMatch> {

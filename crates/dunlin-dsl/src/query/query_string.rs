@@ -13,9 +13,9 @@ use dunlin_query::{
 use super::full_text::MatchType;
 use super::lucene_lexer::{Bound, Token, find_wildcard, remove_escapes, split_tokens, split_words};
 use super::options::{
-    EXPANSION_KEYS, apply_boost, check_regexp_length, parse_boost, parse_fuzziness,
+    EXPANSION_KEYS, apply_boost, check_regexp_length, is_lenient_by_default, parse_boost, parse_fuzziness,
     read_minimum_should_match, select_field, take_field_patterns, take_fuzziness, take_fuzzy_defaults,
-    take_leniency, take_operator, take_tie_breaker,
+    take_operator, take_tie_breaker,
 };
 use super::pasted_text::has_query_syntax;
 use super::{QueryOrigin, QueryParser, check_depth};
@@ -32,6 +32,8 @@ struct SyntaxParser<'a> {
     match_type: MatchType,
     tie_breaker: f32,
     is_lenient: bool,
+    /// The request has no `lenient`, so a bound on a named date field must be a date.
+    checks_date_bounds: bool,
     matches_fragments: bool,
     analyzes_wildcards: bool,
     allows_leading_wildcard: bool,
@@ -67,13 +69,15 @@ pub(super) fn read_query_string(
     let tokens = split_tokens(text, matches_fragments);
     let match_type = MatchType::take_from(object)?;
     let fuzzy_defaults = take_fuzzy_defaults(object, "fuzzy_prefix_length", "fuzzy_transpositions")?;
+    let explicit_leniency = object.take_value("lenient", Node::read_boolean)?;
     let mut syntax_parser = SyntaxParser {
         parser,
         tokens: tokens.as_deref().unwrap_or_default(),
         default_operator: take_operator(object, "default_operator")?,
         match_type,
         tie_breaker: take_tie_breaker(object)?.unwrap_or(match_type.get_default_tie_breaker()),
-        is_lenient: take_leniency(object, &default_fields)?,
+        is_lenient: explicit_leniency.unwrap_or_else(|| is_lenient_by_default(&default_fields)),
+        checks_date_bounds: explicit_leniency.is_none(),
         default_fields,
         has_default_field: default_field.is_some(),
         matches_fragments,
@@ -424,6 +428,9 @@ impl<'a> SyntaxParser<'a> {
         let fields = field.map_or_else(|| self.default_fields.clone(), select_field);
         self.parser.count_fields(&fields)?;
         Ok(Query::Field(FieldQuery {
+            checks_date_bounds: self.checks_date_bounds
+                && field.is_some()
+                && matches!(predicate, Predicate::Range { .. }),
             fields,
             predicate,
             tie_breaker: self.tie_breaker,

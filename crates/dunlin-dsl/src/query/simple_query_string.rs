@@ -234,6 +234,7 @@ impl SimpleParser<'_> {
             predicate,
             tie_breaker: 1.0,
             is_lenient: self.is_lenient,
+            checks_date_bounds: false,
         };
         Ok(Some((Query::Field(query), 0)))
     }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use dunlin_core::{CpuPriority, IndexUuid, Result, SegmentId, SegmentSummary};
 use dunlin_protocol::{SegmentEntry, SegmentLocation};
 use dunlin_schema::Mapping;
-use dunlin_segment::{BuiltSegment, MergeInput, MergedSegment, merge_segments};
+use dunlin_segment::{BuiltSegment, GroupLimits, MergeInput, MergedSegment, merge_segments_with_limits};
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
@@ -56,6 +56,7 @@ fn merge_inputs(
     mapping: &Mapping,
     inputs: &[(Arc<SegmentEntry>, Bytes)],
     id_hash_bytes: Option<ByteCounter>,
+    limits: GroupLimits,
 ) -> Result<MergeOutput<'static>> {
     let mut readers = Vec::new();
     for (entry, bytes) in inputs {
@@ -74,7 +75,7 @@ fn merge_inputs(
             deleted_rows: deleted_rows.as_ref(),
         })
         .collect();
-    let merged = merge_segments(id, mapping, &inputs)?;
+    let merged = merge_segments_with_limits(id, mapping, &inputs, limits)?;
     let mut id_hashes = None;
     if let Some(counter) = id_hash_bytes.filter(|_| merged.segment.summary.client_id_count > 0) {
         let hashes = merged.segment.open_reader()?.read_client_id_hashes(&merged.segment.bytes)?;
@@ -260,7 +261,8 @@ impl Merger<'_> {
         });
         let input_bytes = try_join_all(reads).await?;
         let (id, mapping) = (self.shard.allocate_segment_id(), merge.mapping.clone());
-        let job = move || merge_inputs(id, &mapping, &input_bytes, id_hash_bytes);
+        let limits = node.config.group_limits;
+        let job = move || merge_inputs(id, &mapping, &input_bytes, id_hash_bytes, limits);
         node.environment.run_on_cpu_pool(CpuPriority::Background, job).await?
     }
 

@@ -155,9 +155,13 @@ impl BuildJob {
         }
         let mut segments = Vec::with_capacity(classes.len());
         for ((arrival_class, _), (rows, retention_start)) in classes {
-            for (built, hashes) in
-                build_segments(|| self.shard.allocate_segment_id(), &self.mapping, &rows, &mut novel_rows)?
-            {
+            for (built, hashes) in build_segments(
+                || self.shard.allocate_segment_id(),
+                &self.mapping,
+                &rows,
+                &mut novel_rows,
+                self.shard.node.config.group_limits,
+            )? {
                 let id_hashes =
                     (!hashes.is_empty()).then(|| Arc::new(IdHashes::new(hashes, &self.id_hash_bytes)));
                 segments.push(NewSegment { built, arrival_class, retention_start, id_hashes });

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use dunlin_core::{CpuPriority, IndexUuid, Result, SegmentId, SegmentSummary};
 use dunlin_protocol::{ObjectId, SegmentLocation};
 use dunlin_schema::Mapping;
-use dunlin_segment::{GroupLimits, MergeStep, MergedSegment, StreamingMerge};
+use dunlin_segment::{MergeStep, MergedSegment, StreamingMerge};
 use dunlin_store::layout::{self, FIRST_SPLIT_NUMBER, PART_BYTES};
 use futures::future::try_join_all;
 
@@ -115,7 +115,7 @@ impl Merger<'_> {
         let deleted_rows = inputs.iter().map(|input| decode_deleted_rows(&input.entry).map(Some));
         let readers = readers.into_iter().zip(deleted_rows.collect::<Result<Vec<_>>>()?).collect();
         let (mut upload, id) = SplitUpload::start(self.shard, self.history);
-        let mut merge = StreamingMerge::new(id, mapping, readers, GroupLimits::default());
+        let mut merge = StreamingMerge::new(id, mapping, readers, self.shard.node.config.group_limits);
         let mut input_bytes = Vec::<(usize, u64, Bytes)>::new();
         loop {
             let new_bytes = std::mem::take(&mut input_bytes);

@@ -65,7 +65,7 @@ enum Reader<'a> {
 /// The buckets of a date histogram that the current row group's candidates fall into.
 struct TimeSlices<'a> {
     rounding: &'a Rounding,
-    /// Ascending: the row after each bucket, and the bucket's start in milliseconds.
+    /// Ascending by row: the row after each span, and its bucket's start in milliseconds.
     slices: Vec<(u32, i64)>,
 }
 
@@ -75,29 +75,17 @@ impl TimeSlices<'_> {
         if let Some(start) = find_common_bucket(self.rounding, reader.group.get_time_range()) {
             self.slices.push((u32::MAX, start));
         } else if let Some(timestamps) = reader.read_timestamps()?.filter(|_| reader.miss_count == 0) {
-            let last_time = convert_to_milliseconds(reader.group.get_time_range().end);
+            let TimeRange { start, end } = reader.group.get_time_range();
             if candidates.len() >= MIN_PREFETCHED_ROW_COUNT {
-                let first_time = convert_to_milliseconds(reader.group.get_time_range().start);
-                let starts =
-                    std::iter::successors(Some(first_time), |&time| Some(self.rounding.next_bucket(time)));
-                for start in
-                    starts.skip(1).take(MAX_PREFETCHED_BUCKETS).take_while(|&start| start <= last_time)
-                {
-                    timestamps.prefetch_bound(convert_from_milliseconds(start));
+                let [first_time, last_time] = [start, end].map(convert_to_milliseconds);
+                let find_time = |time: i64| (time <= last_time).then_some((time, time.max(first_time)));
+                for (time, _) in self.rounding.list_spans(find_time).skip(1).take(MAX_PREFETCHED_BUCKETS) {
+                    timestamps.prefetch_bound(convert_from_milliseconds(time));
                 }
             }
-            let mut rows = Rows::Masked { bitmap: candidates, start: 0, end: candidates.len() };
-            while let Some(row) = rows.find_first_row() {
-                let time = convert_to_milliseconds(timestamps.get_i64(row));
-                let end = match self.rounding.next_bucket(time) {
-                    next_start if next_start > last_time => u32::MAX,
-                    next_start => {
-                        timestamps.count_values_below(convert_from_milliseconds(next_start)).max(row + 1)
-                    }
-                };
-                self.slices.push((end, self.rounding.round_down(time)));
-                rows = rows.split_at_row(end).1;
-            }
+            let rows = Rows::Masked { bitmap: candidates, start: 0, end: candidates.len() };
+            let parts = rows.split_by_bucket((&timestamps, end), self.rounding);
+            self.slices.extend(parts.map(|(start, _, end_row)| (end_row, start)));
         }
         Ok(())
     }
@@ -118,8 +106,8 @@ impl TimeSlices<'_> {
 
 /// The start of the bucket that holds all of `time_range`, if one does.
 fn find_common_bucket(rounding: &Rounding, time_range: TimeRange) -> Option<i64> {
-    let start = rounding.round_down(convert_to_milliseconds(time_range.start));
-    (start == rounding.round_down(convert_to_milliseconds(time_range.end))).then_some(start)
+    let span = rounding.find_span(convert_to_milliseconds(time_range.start));
+    (convert_to_milliseconds(time_range.end) < span.end).then_some(span.key)
 }
 
 /// For top-level aggregations.

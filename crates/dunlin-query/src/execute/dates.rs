@@ -4,7 +4,7 @@ use std::ops::{Bound, Range};
 
 use dunlin_core::{Timestamp, convert_from_milliseconds, convert_to_milliseconds};
 use dunlin_date::Rounding;
-use dunlin_segment::{Bitmap, OrderedDates, StringColumn};
+use dunlin_segment::{Bitmap, OrderedDates, Shortcut, StringColumn};
 
 use super::group::{StoredColumn, ValueColumn};
 use crate::Value;
@@ -48,6 +48,7 @@ pub(crate) fn find_date_entries(
         return get_ordered_dates(column, &Conversion::IsoDates).map(|_| entries);
     }
     let dates = get_ordered_dates(column, conversion)?;
+    Shortcut::OrderedDates.record_use();
     let (mut buffer, mut value) = (Vec::new(), Value::Missing);
     for (lower, upper) in values.list_ranges() {
         let find_bound = |bound, unbounded: u32| match bound {
@@ -78,9 +79,9 @@ pub(crate) fn list_bucket_runs(
 ) -> Vec<Range<u32>> {
     let find_run = |start: u32| {
         let second_start: Timestamp = dates.get_second_start(start).filter(|_| start < entry_count)?;
-        let next_bucket =
-            convert_from_milliseconds(rounding.next_bucket(convert_to_milliseconds(second_start)));
-        Some(start..dates.find_second(next_bucket).start).filter(|run| !run.is_empty())
+        let end_time =
+            convert_from_milliseconds(rounding.find_span(convert_to_milliseconds(second_start)).end);
+        Some(start..dates.find_second(end_time).start).filter(|run| !run.is_empty())
     };
     let runs = std::iter::successors(find_run(0), |previous| find_run(previous.end));
     runs.take(entry_count as usize / ENTRIES_PER_BUCKET_SEARCH + 1).collect()

@@ -106,7 +106,7 @@ impl<'a> GroupReader<'a> {
     where
         'a: 'b,
     {
-        let SelectedFields::Pattern(pattern) = &selector.fields else {
+        let (SelectedFields::Pattern(pattern), false) = (&selector.fields, self.scans_rows) else {
             return visit_selected_fields(selector, self.segment, |field, node| visit(self, field, node));
         };
         let list_paths = || {
@@ -161,6 +161,7 @@ impl<'a> GroupReader<'a> {
             Node::ConstantScore(node) => {
                 self.evaluate_node(node, field, candidates, ScoreMode::Disabled)?.rows
             }
+            Node::Ids(index) if self.scans_rows => self.scan_ids(&self.id_lists[*index], candidates)?,
             Node::Ids(index) => {
                 let (mut rows, first_row) = (Bitmap::new_empty(row_count), self.group.get_first_row());
                 let segment_rows = &self.id_rows[*index];

@@ -8,8 +8,8 @@ use std::rc::Rc;
 use dunlin_core::{HashMap, Result};
 use dunlin_segment::{
     ChunkSource, ColumnId, ColumnInfo, DictionaryId, MissingChunks, NumberColumn, NumberTexts, PackedArray,
-    Postings, ReadError, ReadResult, RowGroup, SegmentReader, StringColumn, TemplateCodes, ValueIndex,
-    ValueType,
+    Postings, ReadError, ReadResult, RowGroup, SegmentReader, Shortcut, StringColumn, TemplateCodes,
+    ValueIndex, ValueType,
 };
 
 use super::SegmentContext;
@@ -35,6 +35,9 @@ pub(crate) struct GroupReader<'a> {
     pub group: RowGroup<'a>,
     /// For each of `SearchPlan::id_lists`, its rows of the segment.
     pub id_rows: &'a [Vec<u32>],
+    pub id_lists: &'a [Vec<String>],
+    /// Each value is read and tested. See [`super::row_scan`].
+    pub scans_rows: bool,
     pub missing: MissingChunks,
     /// The number of reads that lacked chunks, in this and earlier groups.
     pub miss_count: usize,
@@ -130,10 +133,14 @@ impl<'a> GroupReader<'a> {
     }
 
     pub fn read_postings(&mut self, column: ColumnId) -> Result<Option<Postings<'a>>> {
+        if self.scans_rows {
+            return Ok(None);
+        }
         let postings = match self.group.read_postings(column) {
             Err(ReadError::NeedChunks(_)) if self.skips_missing_postings => None,
             result => self.record_read(result)?.flatten(),
         };
+        Shortcut::StoredPostings.record_use_if(postings.is_some());
         self.record_column(Some(column), postings.is_some());
         Ok(postings)
     }

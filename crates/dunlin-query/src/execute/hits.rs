@@ -263,6 +263,8 @@ pub(crate) struct HitReader<'a> {
     /// The stored columns of `plan.tie_time_column`.
     tie_time_columns: Vec<ValueColumn<'a>>,
     first_row: u32,
+    /// See [`GroupReader::scans_rows`].
+    scans_rows: bool,
     /// Reused for every row, and cloned only for those that are kept.
     candidate: Hit,
     /// By collapse key, the best hit so far. It only spares work, so it may lack any key.
@@ -321,6 +323,7 @@ impl<'a> HitReader<'a> {
             sort_columns: (0..value_count).map(|_| Vec::new()).collect(),
             tie_time_columns: Vec::new(),
             first_row: 0,
+            scans_rows: false,
             candidate: Hit {
                 segment,
                 row: 0,
@@ -335,7 +338,7 @@ impl<'a> HitReader<'a> {
     }
 
     pub fn load_group(&mut self, reader: &mut GroupReader<'a>) -> Result<()> {
-        self.first_row = reader.group.get_first_row();
+        (self.first_row, self.scans_rows) = (reader.group.get_first_row(), reader.scans_rows);
         self.row_columns = reader.read_timestamps()?.zip(reader.read_sequences()?);
         for (column, stored) in self.plan.columns.iter().zip(&mut self.sort_columns) {
             if let Some(column) = column {
@@ -415,6 +418,7 @@ impl<'a> HitReader<'a> {
                 }
             }
         }
+        dunlin_segment::Shortcut::HitPrefilter.record_use();
         candidates.intersect_with(&matched);
         Some(candidates)
     }
@@ -497,7 +501,7 @@ impl<'a> HitReader<'a> {
             list.max_score = Some(max_score);
         }
         let row_count = timestamps.get_keys().len();
-        if plan.is_led_by_time || rows.count_rows() <= row_count / PREFILTER_DIVISOR {
+        if self.scans_rows || plan.is_led_by_time || rows.count_rows() <= row_count / PREFILTER_DIVISOR {
             return self.visit_candidates(list, rows, scores);
         }
         if !plan.is_collapsed
@@ -542,7 +546,12 @@ impl<'a> HitReader<'a> {
         let Some((timestamps, sequences)) = self.row_columns else { return };
         let get_score = |row| scores.get_score(row);
         let mut min_score = None;
-        let mut accepted_times = plan.find_accepted_times(list.get_worst_hit(plan).map(|hit| hit.timestamp));
+        let scans_rows = self.scans_rows;
+        let find_accepted_times = |list: &HitList| match scans_rows {
+            true => TimeRange::ALL,
+            false => plan.find_accepted_times(list.get_worst_hit(plan).map(|hit| hit.timestamp)),
+        };
+        let mut accepted_times = find_accepted_times(list);
         if accepted_times.start > Timestamp::MIN {
             rows = rows.split_at_row(timestamps.count_values_below(accepted_times.start)).1;
         }
@@ -558,7 +567,8 @@ impl<'a> HitReader<'a> {
         }
         let scan_order = plan.get_scan_order();
         let has_cursor = plan.search_after.is_some() || plan.scroll_after.is_some();
-        let collapse_columns = self.sort_columns.last().filter(|_| plan.is_collapsed && !has_cursor);
+        let collapse_columns =
+            self.sort_columns.last().filter(|_| plan.is_collapsed && !has_cursor && !scans_rows);
         let mut best_ranks = collapse_columns.and_then(|columns| BestRanks::new(columns, rows));
         let ordered_keys = best_ranks.as_ref().and_then(|_| self.find_ordered_keys());
         let compute_rank = |row, timestamp| {
@@ -622,11 +632,10 @@ impl<'a> HitReader<'a> {
                     list.add_hit(plan, candidate)
                 };
                 if is_truncated {
-                    accepted_times =
-                        plan.find_accepted_times(list.get_worst_hit(plan).map(|hit| hit.timestamp));
+                    accepted_times = find_accepted_times(list);
                 }
             }
-            min_score = list.find_min_score(plan, self.first_row + row + 1);
+            min_score = list.find_min_score(plan, self.first_row + row + 1).filter(|_| !scans_rows);
             ControlFlow::Continue(())
         });
     }

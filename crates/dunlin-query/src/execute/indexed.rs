@@ -282,13 +282,9 @@ fn list_run_buckets(
     start_millisecond: i64,
     rounding: &Rounding,
 ) -> Buckets {
-    let mut next_start = start_millisecond;
-    let find_bucket = || {
-        let (row, time) = layout.find_first_row(next_start).filter(|(row, _)| rows.contains(row))?;
-        next_start = rounding.next_bucket(time).max(time + 1);
-        Some((row, rounding.round_down(time)))
-    };
-    std::iter::from_fn(find_bucket).unzip()
+    let find_row =
+        |time: i64| layout.find_first_row(time.max(start_millisecond)).filter(|(row, _)| rows.contains(row));
+    rounding.list_spans(find_row).map(|(row, span)| (row, span.key)).unzip()
 }
 
 fn list_buckets(
@@ -297,32 +293,37 @@ fn list_buckets(
     groups: Range<usize>,
     rounding: &Rounding,
 ) -> ReadResult<Buckets> {
-    let (mut first_rows, mut start_times, mut next_start) = (Vec::new(), Vec::new(), i64::MIN);
-    for group in groups.map(|index| segment.get_group(index, chunks)) {
+    let mut groups = groups.map(|index| (segment.get_group(index, chunks), None)).peekable();
+    let mut find_row = |min_time: i64| loop {
+        let Some((group, timestamps)) = groups.peek_mut() else { return Ok(None) };
         let (first_row, time_range) = (group.get_first_row(), group.get_time_range());
-        let end_row = group.get_row_count().min(rows.end.saturating_sub(first_row));
-        let (mut row, mut timestamps) = (rows.start.saturating_sub(first_row), None);
-        while row < end_row && next_start <= convert_to_milliseconds(time_range.end) {
-            let mut time = convert_to_milliseconds(time_range.start);
-            if row > 0 || time < next_start {
-                let timestamps = match &timestamps {
-                    Some(timestamps) => timestamps,
-                    None => timestamps.insert(group.read_timestamps()?),
-                };
-                if time < next_start {
-                    row = row.max(timestamps.count_values_below(convert_from_milliseconds(next_start)));
-                }
-                if row >= end_row {
-                    break;
-                }
-                time = convert_to_milliseconds(timestamps.get_i64(row));
+        let [first_time, last_time] = [time_range.start, time_range.end].map(convert_to_milliseconds);
+        if rows.start <= first_row && min_time <= first_time {
+            return Ok(Some((first_row, first_time)));
+        } else if min_time <= last_time && rows.start < first_row + group.get_row_count() {
+            let timestamps = match timestamps {
+                Some(timestamps) => timestamps,
+                None => timestamps.insert(group.read_timestamps()?),
+            };
+            let row = timestamps.count_values_below(convert_from_milliseconds(min_time.max(first_time)));
+            let row = row.max(rows.start.saturating_sub(first_row));
+            if row < group.get_row_count() {
+                return ReadResult::Ok(Some((
+                    first_row + row,
+                    convert_to_milliseconds(timestamps.get_i64(row)),
+                )));
             }
-            first_rows.push(first_row + row);
-            start_times.push(rounding.round_down(time));
-            (row, next_start) = (row + 1, rounding.next_bucket(time));
         }
-    }
-    Ok((first_rows, start_times))
+        groups.next();
+    };
+    let mut outcome = Ok(());
+    let spans = rounding.list_spans(|min_time| {
+        let found = find_row(min_time).map_err(|error| outcome = Err(error)).ok()?;
+        // The time of a malformed group may precede `min_time`.
+        found.filter(|(row, time)| *row < rows.end && *time >= min_time)
+    });
+    let buckets = spans.map(|(row, span)| (row, span.key)).unzip();
+    outcome.map(|()| buckets)
 }
 
 impl SearchPlan {
@@ -397,6 +398,11 @@ impl SearchPlan {
     /// Whether every matching row of every segment is part of the result.
     pub fn is_exhaustive(&self) -> bool {
         self.kind == RequestKind::Search && (self.count_limit == u64::MAX || !self.aggregations.is_empty())
+    }
+
+    /// Whether a searcher may use what it has derived from segments or earlier searches.
+    pub fn may_use_caches(&self) -> bool {
+        !self.scans_rows && !self.is_deletion
     }
 
     /// False guarantees that [`Self::search_run`] returns `None`.

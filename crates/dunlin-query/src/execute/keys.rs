@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use dunlin_core::{Result, convert_from_milliseconds, convert_to_milliseconds, is_step_interrupted};
-use dunlin_segment::{Bitmap, DictionaryId};
+use dunlin_core::{Result, is_step_interrupted};
+use dunlin_segment::{Bitmap, DictionaryId, Shortcut};
 use hashbrown::HashTable;
 
 use super::dates::list_bucket_runs;
@@ -127,8 +127,8 @@ impl KeyTable {
 
 #[derive(Default)]
 struct CodeMap<'a> {
-    /// What the codes refer to, if another row group may have the same.
-    dictionary: Option<DictionaryId<'a>>,
+    /// What the codes refer to and how that is read, if another row group may have the same.
+    dictionary: Option<(DictionaryId<'a>, &'a Conversion)>,
     ids: Vec<u32>,
 }
 
@@ -144,6 +144,8 @@ pub(crate) struct KeyReader<'a> {
     row_keys: Vec<RowKey>,
     /// Whether `code_maps` are for the current `columns`.
     has_code_maps: bool,
+    /// See [`GroupReader::scans_rows`].
+    scans_rows: bool,
     counter: Option<Box<TermCounter<'a>>>,
     selection: Option<Box<KeySelection<'a>>>,
 }
@@ -160,6 +162,7 @@ impl<'a> KeyReader<'a> {
             numbers,
             row_keys,
             has_code_maps: false,
+            scans_rows: false,
             counter: None,
             selection: None,
         }
@@ -175,7 +178,8 @@ impl<'a> KeyReader<'a> {
     /// [`Self::take_term_counts`]. See [`TermCounter::count_rows`].
     pub fn count_terms(&mut self, rows: Rows, add_metrics: impl FnOnce(&[u32], &mut [PartialStats])) -> bool {
         match (&mut self.counter, &self.columns[..]) {
-            (Some(counter), [column]) if counter.accepts_column(column) => {
+            (Some(counter), [column]) if !self.scans_rows && counter.accepts_column(column) => {
+                Shortcut::TermCounter.record_use();
                 counter.count_rows(self.source, column, rows, add_metrics);
                 true
             }
@@ -207,7 +211,7 @@ impl<'a> KeyReader<'a> {
             _ => FieldUsage::Values,
         };
         reader.read_field_for(&self.source.field, usage, &mut self.columns)?;
-        self.has_code_maps = false;
+        (self.has_code_maps, self.scans_rows) = (false, reader.scans_rows);
         self.selection.iter_mut().for_each(|selection| selection.start_group());
         Ok(())
     }
@@ -218,8 +222,8 @@ impl<'a> KeyReader<'a> {
         }
         self.code_maps.resize_with(self.columns.len(), CodeMap::default);
         for (column, map) in self.columns.iter().zip(&mut self.code_maps) {
-            // The two parts of a `.keyword` field convert strings alike.
-            let dictionary = column.get_dictionary_id();
+            let dictionary =
+                column.get_dictionary_id().filter(|_| !self.scans_rows).map(|id| (id, column.conversion));
             if dictionary.is_none()
                 || dictionary != map.dictionary
                 || map.ids.len() != column.code_count as usize
@@ -247,7 +251,7 @@ impl<'a> KeyReader<'a> {
         self.prepare_code_maps();
         let Self { source, table, .. } = self;
         partition.clear();
-        match (&self.columns[..], &source.transform) {
+        match (if self.scans_rows { &[] } else { &self.columns[..] }, &source.transform) {
             ([column], KeyTransform::Terms { .. })
                 if !column.may_be_multi_valued() && (column.has_shared_codes() || !needs_rows) =>
             {
@@ -310,14 +314,8 @@ impl<'a> KeyReader<'a> {
                 ],
                 KeyTransform::DateHistogram { rounding, .. },
             ) => {
-                // Rows ascend in time, so a bucket is a run of them.
-                let mut rows = rows;
-                while let Some(row) = rows.find_first_row() {
-                    let next_start = rounding.next_bucket(convert_to_milliseconds(stored.get_i64(row)));
-                    let part;
-                    (part, rows) = rows.split_at_row(
-                        stored.count_values_below(convert_from_milliseconds(next_start)).max(row + 1),
-                    );
+                for (_, part, _) in rows.split_by_bucket((stored, i64::MAX), rounding) {
+                    let Some(row) = part.find_first_row() else { continue };
                     table.value = column.conversion.convert_number(stored.get_number(row));
                     let part_rows = if needs_rows { part.list_rows(&mut partition.rows) } else { &[] };
                     visit(table.intern_value(source), part.count_rows(), part_rows)?;
@@ -342,7 +340,9 @@ impl<'a> KeyReader<'a> {
         mut visit: impl FnMut(u32, u32, Rows) -> Result<()>,
     ) -> Result<Option<Bitmap>> {
         self.prepare_code_maps();
-        let ([column], KeyTransform::Terms { .. }) = (&self.columns[..], &self.source.transform) else {
+        let ([column], KeyTransform::Terms { .. }, false) =
+            (&self.columns[..], &self.source.transform, self.scans_rows)
+        else {
             return Ok(None);
         };
         let (Some(codes), Some(Range { start, end })) = (column.get_dense_codes(), rows.get_span()) else {
@@ -377,7 +377,7 @@ impl<'a> KeyReader<'a> {
     /// A superset of those of `rows` that have one of `keys`. `None` if finding it would save nothing, or if one of the
     /// other rows might have no key.
     pub fn find_candidate_rows(&self, keys: &[Value], rows: Rows) -> Option<Bitmap> {
-        let [column] = &self.columns[..] else { return None };
+        let ([column], false) = (&self.columns[..], self.scans_rows) else { return None };
         (!self.source.transform.can_exclude()).then(|| find_candidate_rows(column, keys, rows))?
     }
 
@@ -393,7 +393,9 @@ impl<'a> KeyReader<'a> {
         self.prepare_code_maps();
         let Self { source, table, .. } = self;
         let (column, path_hashes) = match (&self.columns[..], selected_hashes) {
-            ([column], Some(hashes)) if !column.may_be_multi_valued() && !source.transform.can_exclude() => {
+            ([column], Some(hashes))
+                if !self.scans_rows && !column.may_be_multi_valued() && !source.transform.can_exclude() =>
+            {
                 (column, hashes)
             }
             _ => return self.split_rows(rows, true, partition, visit).map(|()| 0),
@@ -435,8 +437,8 @@ impl<'a> KeyReader<'a> {
         output.clear();
         self.prepare_code_maps();
         for (column, map) in self.columns.iter().zip(&mut self.code_maps) {
-            if let (KeyTransform::DateHistogram { rounding, .. }, Some(dates), Some(&UNKNOWN)) =
-                (&self.source.transform, column.get_ordered_dates(), map.ids.first())
+            if let (KeyTransform::DateHistogram { rounding, .. }, Some(dates), Some(&UNKNOWN), false) =
+                (&self.source.transform, column.get_ordered_dates(), map.ids.first(), self.scans_rows)
             {
                 for run in list_bucket_runs(dates, column.code_count, rounding) {
                     let id = self.table.intern_code(self.source, column, &mut map.ids, run.start);

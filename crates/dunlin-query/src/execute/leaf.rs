@@ -5,9 +5,7 @@ use std::cmp::Ordering;
 use std::ops::Bound;
 
 use dunlin_core::{RequestLimits, Result, is_step_interrupted};
-use dunlin_segment::{
-    Bitmap, ColumnId, ColumnInfo, NumberColumn, Postings, Selection, StringColumn, ValueType,
-};
+use dunlin_segment::{Bitmap, ColumnInfo, NumberColumn, Postings, Selection, ValueType};
 
 use super::dates::find_date_entries;
 use super::evaluate::{Matches, ScoreMode};
@@ -16,7 +14,6 @@ use super::rows::Rows;
 use crate::Value;
 use crate::conversion::Conversion;
 use crate::matcher::EMPTY_PREFIX;
-use crate::phrase::{Phrase, PhrasePositions};
 use crate::plan::field::{KEYWORD, Source};
 use crate::plan::node::{BoundField, Leaf, Node, ValueRanges};
 
@@ -117,7 +114,7 @@ fn count_union(selections: Vec<Selection>, all_rows: &Bitmap) -> u32 {
 }
 
 /// Converts and tests each distinct value of the candidates.
-fn match_converted(leaf: &Leaf, column: ValueColumn, candidates: &Bitmap) -> Bitmap {
+pub(super) fn match_converted(leaf: &Leaf, column: ValueColumn, candidates: &Bitmap) -> Bitmap {
     let mut outcomes = vec![None; column.code_count as usize];
     let (mut rows, mut buffer, mut value) = (Bitmap::new_empty(candidates.len()), Vec::new(), Value::Missing);
     column.visit_codes(Rows::Masked { bitmap: candidates, start: 0, end: candidates.len() }, |row, code| {
@@ -225,43 +222,6 @@ pub(crate) fn match_stored(leaf: &Leaf, column: ValueColumn, candidates: &Bitmap
     Some(match_converted(leaf, column, candidates))
 }
 
-/// Calls `visit(row, tokens in the row, sloppy frequency)` for each of `rows`, by tokenizing its values.
-pub(crate) fn visit_sloppy_frequencies(
-    column: &StringColumn,
-    rows: &Bitmap,
-    phrase: &Phrase,
-    mut visit: impl FnMut(u32, u32, f32),
-) {
-    let mut buffer = Vec::new();
-    let mut outcomes = vec![None; column.get_entry_count() as usize];
-    phrase.call_with_matchers(|matchers| {
-        let get_class = column.get_token_classifier(matchers);
-        rows.visit_ones(|row| {
-            let value_indexes = column.get_value_index().get_value_range(row);
-            if value_indexes.len() > 1 && phrase.slop > 0 {
-                let mut positions = PhrasePositions::default();
-                for value_index in value_indexes {
-                    phrase.append_positions(
-                        column.get_entry(column.get_ordinal(value_index), &mut buffer),
-                        &mut positions,
-                    );
-                }
-                return visit(row, positions.token_count, phrase.measure_row_frequency(&positions));
-            }
-            let (mut token_count, mut frequency) = (0, 0.0);
-            for value_index in value_indexes {
-                let ordinal = column.get_ordinal(value_index);
-                let Some(outcome) = outcomes.get_mut(get_class(ordinal) as usize) else { continue };
-                let outcome = outcome
-                    .get_or_insert_with(|| phrase.measure_frequency(column.get_entry(ordinal, &mut buffer)));
-                token_count += outcome.0;
-                frequency += outcome.1;
-            }
-            visit(row, token_count, frequency);
-        });
-    });
-}
-
 impl<'a> GroupReader<'a> {
     pub fn evaluate_leaf(
         &mut self,
@@ -282,6 +242,12 @@ impl<'a> GroupReader<'a> {
     pub fn match_leaf(&mut self, leaf: &Leaf, source: Source<&str>, candidates: &Bitmap) -> Result<Bitmap> {
         let (mut union, miss_count) = (None, self.miss_count);
         match (source, leaf) {
+            (Source::Timestamp, Leaf::Values(_, values)) if self.scans_rows => {
+                union = Some(self.scan_timestamps(values, candidates)?)
+            }
+            (Source::Columns(path), _) if self.scans_rows => {
+                union = Some(self.scan_path(leaf, path, candidates)?)
+            }
             (Source::Timestamp, Leaf::Values(_, values)) => {
                 for time_range in values.list_time_ranges() {
                     if let Some(range) = self.record_read(self.group.find_row_range(time_range))? {
@@ -413,7 +379,7 @@ impl<'a> GroupReader<'a> {
         candidates: &Bitmap,
     ) -> Result<Option<Bitmap>> {
         match leaf {
-            Leaf::Phrase(phrase) => self.match_sloppy_phrase(phrase, column.id, candidates),
+            Leaf::Phrase(phrase) => self.match_sloppy_phrase(phrase, column, candidates),
             _ => Ok(self
                 .read_value_column(column, leaf.get_conversion())?
                 .map(|values| match_converted(leaf, values, candidates))),
@@ -454,7 +420,7 @@ impl<'a> GroupReader<'a> {
         all_rows: &Bitmap,
         output: &mut Vec<Selection<'a>>,
     ) -> Result<bool> {
-        let Source::Columns(path) = source else { return Ok(false) };
+        let (Source::Columns(path), false) = (source, self.scans_rows) else { return Ok(false) };
         let mut add_selection =
             |selection: Selection<'a>| output.extend((!selection.is_empty()).then_some(selection));
         for column in self.find_leaf_columns(leaf, path) {
@@ -504,35 +470,5 @@ impl<'a> GroupReader<'a> {
             _ => return Ok(false),
         }
         Ok(is_complete && output.len() <= MAX_SCAN_COUNT)
-    }
-
-    /// Finds the rows that have every token, then checks the positions in their text.
-    fn match_sloppy_phrase(
-        &mut self,
-        phrase: &Phrase,
-        column: ColumnId,
-        candidates: &Bitmap,
-    ) -> Result<Option<Bitmap>> {
-        let (mut rows, postings) = (candidates.clone(), self.read_postings(column)?);
-        phrase.call_with_matchers(|matchers| {
-            matchers.chunks(1).try_for_each(|token| {
-                if let Some(selection) =
-                    self.record_read(self.group.select_phrase(column, postings, token))?.flatten()
-                {
-                    rows = selection.find_rows(&rows);
-                }
-                Result::<_>::Ok(())
-            })
-        })?;
-        let Some(strings) = self.record_read(self.group.read_strings(column))?.flatten() else {
-            return Ok(None);
-        };
-        let mut matched = Bitmap::new_empty(rows.len());
-        visit_sloppy_frequencies(&strings, &rows, phrase, |row, _, frequency| {
-            if frequency > 0.0 {
-                matched.insert(row);
-            }
-        });
-        Ok(Some(matched))
     }
 }

@@ -18,10 +18,12 @@ mod partition;
 mod pattern_columns;
 mod prune;
 mod row_classes;
+mod row_scan;
 mod rows;
 pub(crate) mod score;
 mod score_bound;
 mod shared_dictionaries;
+mod sloppy_phrase;
 mod state;
 mod statistics;
 mod stored_counts;
@@ -35,7 +37,7 @@ use std::ops::Range;
 use aggregate::{collect_rows, create_collectors, finish_collectors, load_collectors};
 use dunlin_core::{IndexUuid, RequestLimits, Result, SegmentSummary, TimeRange};
 use dunlin_segment::{
-    Bitmap, ChunkSource, IndexAccess, MemoizedChunks, MissingChunks, ReadResult, SegmentReader,
+    Bitmap, ChunkSource, IndexAccess, MemoizedChunks, MissingChunks, ReadResult, SegmentReader, Shortcut,
 };
 use evaluate::{Matches, ScoreMode};
 use group::GroupReader;
@@ -123,12 +125,14 @@ impl SearchPlan {
         let worst_hit = merged.hits.hits.get(self.hits.limit.wrapping_sub(1)).filter(is_comparable);
         if time_range.is_empty() {
             None
-        } else if self.hits.accepts_time_range(time_range, worst_hit)
-            && self.hits.accepts_sequences(summary, worst_hit)
-            && self.hits.accepts_scores(self.max_score, time_range, worst_hit)
+        } else if self.scans_rows
+            || self.hits.accepts_time_range(time_range, worst_hit)
+                && self.hits.accepts_sequences(summary, worst_hit)
+                && self.hits.accepts_scores(self.max_score, time_range, worst_hit)
         {
             Some(HitMode::Collect)
         } else {
+            Shortcut::SkippedSegment.record_use_if(self.hits.limit > 0);
             self.needs_every_row(merged.total).then_some(HitMode::Skip)
         }
     }
@@ -147,6 +151,7 @@ impl SearchPlan {
             return Some(PartialResult::default());
         }
         if self.kind != RequestKind::Search
+            || self.scans_rows
             || !matches!(self.root, Node::All(_))
             || self.post_filter.is_some()
             // Only the footer tells whether rows have a `_doc_count`.
@@ -156,6 +161,7 @@ impl SearchPlan {
         {
             return None;
         }
+        Shortcut::SummaryCount.record_use();
         let total =
             u64::from(summary.row_count).saturating_sub(context.deletes.map_or(0, RoaringBitmap::len));
         Some(PartialResult { total, ..PartialResult::default() })
@@ -163,12 +169,24 @@ impl SearchPlan {
 
     /// Fails with the chunks that `chunks` lacks; add them and call again. With the footer and
     /// [`Self::list_first_chunks`] in memory, one round is enough, except that a search which may stop early
-    /// or that has a query on `_id` can take two.
+    /// or that has a query on `_id` can take two. A deletion and a phrase that spans values can each take one more.
     pub fn search_segment(
         &self,
         context: &SegmentContext,
         segment: &SegmentReader,
         chunks: &dyn ChunkSource,
+    ) -> ReadResult<PartialResult> {
+        let context =
+            &SegmentContext { indexes: context.indexes.filter(|_| self.may_use_caches()), ..*context };
+        self.evaluate_segment(context, (segment, chunks), self.scans_rows)
+    }
+
+    /// A deletion starts again with `scans_rows` if it has a hit that does not match.
+    fn evaluate_segment(
+        &self,
+        context: &SegmentContext,
+        (segment, source): (&SegmentReader, &dyn ChunkSource),
+        scans_rows: bool,
     ) -> ReadResult<PartialResult> {
         let mut result = PartialResult::default();
         let group_range = segment.find_groups(self.time_range.intersect(context.time_range));
@@ -176,8 +194,8 @@ impl SearchPlan {
             return Ok(result);
         }
         segment.prefetch_footer(group_range.clone());
-        let chunks = &MemoizedChunks::new(chunks);
-        let id_rows = find_id_rows(&self.id_lists, context, segment, chunks)?;
+        let chunks = &MemoizedChunks::new(source);
+        let id_rows = find_id_rows(if scans_rows { &[] } else { &self.id_lists }, context, segment, chunks)?;
         let group = segment.get_group(group_range.start, chunks);
         let dictionaries = SharedDictionaries::default();
         let mut reader = GroupReader {
@@ -187,6 +205,8 @@ impl SearchPlan {
             dictionaries: &dictionaries,
             group,
             id_rows: &id_rows,
+            id_lists: &self.id_lists,
+            scans_rows,
             missing: MissingChunks::default(),
             miss_count: 0,
             unchecked_row_count: 0,
@@ -212,7 +232,10 @@ impl SearchPlan {
             }
             RequestKind::ListFields => list_fields::list_fields(segment, context.index_name, &mut result),
         }
-        reader.missing.into_result().map(|()| result)
+        let is_verified =
+            !self.is_deletion || scans_rows || self.verify_hits(&mut reader, &result.hits.hits)?;
+        reader.missing.into_result()?;
+        if is_verified { Ok(result) } else { self.evaluate_segment(context, (segment, source), true) }
     }
 
     /// The rows of the current group that are in the time range and not deleted, and a range around them.
@@ -242,8 +265,10 @@ impl SearchPlan {
             (_, Some(min_score)) if self.max_score < min_score => Ok(false),
             (Scoring::PerRow(Some(statistics)), Some(min_score)) => {
                 // A boost of 0 times an infinite bound is not a number, which is not less.
-                Ok(reader.compute_max_score(&self.root, statistics)?.partial_cmp(&min_score)
-                    != Some(Ordering::Less))
+                let is_less = reader.compute_max_score(&self.root, statistics)?.partial_cmp(&min_score)
+                    == Some(Ordering::Less);
+                Shortcut::ScoreBound.record_use_if(is_less);
+                Ok(!is_less)
             }
             _ => Ok(true),
         }
@@ -256,13 +281,15 @@ impl SearchPlan {
         result: &mut PartialResult,
     ) -> ReadResult<()> {
         let (segment, chunks, segment_id) = (reader.segment, reader.chunks, reader.context.summary.id);
+        let scans_rows = reader.scans_rows;
         let counted_rounding = self.find_histogram_rounding().filter(|rounding| {
-            stored_counts::may_use_counts(rounding, reader.context.summary)
+            !scans_rows
+                && stored_counts::may_use_counts(rounding, reader.context.summary)
                 && segment.find_columns(DOC_COUNT_FIELD).next().is_none()
         });
         let uses_probes = !self.probes.is_empty() && reader.context.summary.filter_chunk_count > 0;
         let mut candidate_groups = None;
-        if uses_probes || !self.id_lists.is_empty() {
+        if !scans_rows && (uses_probes || !self.id_lists.is_empty()) {
             // A word of a counted column, such as a level, is not worth its filter chunk.
             let group = segment.get_group(group_range.start.midpoint(group_range.end - 1), chunks);
             let is_old = !reader.context.read_strategy.is_fetched_elsewhere;
@@ -283,6 +310,8 @@ impl SearchPlan {
             let is_lookup = !self.id_lists.is_empty()
                 || self.probes.iter().any(|probe| probe.has_identifier())
                 || groups.count_ones() * 2 <= groups.len();
+            Shortcut::GroupFilter
+                .record_use_if(is_lookup && (1..groups.len()).contains(&groups.count_ones()));
             candidate_groups = is_lookup.then_some(groups);
             pruner.missing.into_result()?;
         }
@@ -319,7 +348,8 @@ impl SearchPlan {
         let may_stop_early = self.hits.is_led_by_time && !self.needs_every_row(0);
         // While chunks are missing: the rows that are known to match, and the timestamps that can beat them.
         let (mut known_hit_count, mut accepted_times) = (0, TimeRange::ALL);
-        let mut only_counts = collectors.is_empty()
+        let mut only_counts = !scans_rows
+            && collectors.is_empty()
             && term_collectors.is_empty()
             && self.post_filter.is_none()
             && indexed_rows.is_none();
@@ -335,9 +365,10 @@ impl SearchPlan {
             }
             reader.group = segment.get_group(index, chunks);
             let needs_hits = reader.context.hit_mode == HitMode::Collect
-                && hit_list.accepts_time_range(&self.hits, reader.group.get_time_range())
-                && accepted_times.overlaps(reader.group.get_time_range())
-                && self.may_beat_scores(reader, &hit_list)?;
+                && (scans_rows && self.hits.limit > 0
+                    || hit_list.accepts_time_range(&self.hits, reader.group.get_time_range())
+                        && accepted_times.overlaps(reader.group.get_time_range())
+                        && self.may_beat_scores(reader, &hit_list)?);
             if !needs_hits && !self.needs_every_row(result.total) {
                 continue;
             }
@@ -360,6 +391,7 @@ impl SearchPlan {
             {
                 if self.has_only_live_rows(reader) {
                     result.total += counts.iter().map(|bucket| bucket.1).sum::<u64>();
+                    Shortcut::MinuteCounts.record_use();
                     stored_counts.extend(counts);
                     continue;
                 }

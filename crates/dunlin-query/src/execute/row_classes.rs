@@ -118,7 +118,7 @@ impl<'a> RowClassifier<'a> {
             let time = timestamps.get_i64(row);
             let find_next_start = |&interval| {
                 let rounding = Rounding::new(interval, TimeZone::UTC, 0);
-                convert_from_milliseconds(rounding.next_bucket(convert_to_milliseconds(time)))
+                convert_from_milliseconds(rounding.find_span(convert_to_milliseconds(time)).end)
             };
             let next_bound = time_bounds.get(time_bounds.partition_point(|&bound| bound <= time)).copied();
             let end_time = intervals.iter().map(find_next_start).chain(next_bound).min();

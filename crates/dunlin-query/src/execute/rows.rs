@@ -2,7 +2,9 @@
 
 use std::ops::{ControlFlow, Range};
 
-use dunlin_segment::Bitmap;
+use dunlin_core::{convert_from_milliseconds, convert_to_milliseconds};
+use dunlin_date::Rounding;
+use dunlin_segment::{Bitmap, NumberColumn};
 
 use crate::SortOrder;
 
@@ -181,5 +183,25 @@ impl<'a> Rows<'a> {
                 }
             }
         }
+    }
+
+    /// Divides the rows into consecutive parts that each lie in one bucket. Yields the bucket's start in milliseconds, the
+    /// part and the row after it. A bucket may repeat. `last_time` is the latest of `timestamps`, or later.
+    pub fn split_by_bucket(
+        mut self,
+        (timestamps, last_time): (&NumberColumn, i64),
+        rounding: &Rounding,
+    ) -> impl Iterator<Item = (i64, Self, u32)> {
+        std::iter::from_fn(move || {
+            let row = self.find_first_row()?;
+            let span = rounding.find_span(convert_to_milliseconds(timestamps.get_i64(row)));
+            let end = match span.end > convert_to_milliseconds(last_time) {
+                true => u32::MAX,
+                false => timestamps.count_values_below(convert_from_milliseconds(span.end)).max(row + 1),
+            };
+            let part;
+            (part, self) = self.split_at_row(end);
+            Some((span.key, part, end))
+        })
     }
 }

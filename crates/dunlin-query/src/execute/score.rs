@@ -3,11 +3,10 @@
 use std::sync::LazyLock;
 
 use dunlin_core::Result;
-use dunlin_segment::{Bitmap, ClassFrequency, ColumnId, SegmentReader, StringColumn, ValueType};
+use dunlin_segment::{Bitmap, ClassFrequency, ColumnId, ColumnInfo, SegmentReader, StringColumn, ValueType};
 
 use super::evaluate::Matches;
 use super::group::GroupReader;
-use super::leaf::visit_sloppy_frequencies;
 use crate::phrase::{Phrase, TokenTest};
 use crate::plan::field::Source;
 use crate::plan::node::{BoundField, Leaf};
@@ -67,6 +66,7 @@ impl PhraseScorer {
         Some(scores)
     }
 
+    /// For a phrase without a slop.
     fn write_scores(&self, phrase: &Phrase, column: &StringColumn, rows: &Bitmap, scores: &mut [f32]) {
         // Listing the classes of a sorted dictionary tokenizes every entry that matches, in any row.
         let has_few_classes = !column.is_sorted() || column.get_entry_count() <= 4 * rows.count_ones();
@@ -84,11 +84,6 @@ impl PhraseScorer {
                     )
                 })
             }
-            None if phrase.slop > 0 => {
-                visit_sloppy_frequencies(column, rows, phrase, |row, length, frequency| {
-                    set_score(row, self.compute_score(length, frequency))
-                })
-            }
             None => column.visit_frequencies(rows, matchers, |row, length, frequency| {
                 set_score(row, self.compute_score(length, frequency as f32))
             }),
@@ -104,12 +99,9 @@ impl ScoringStatistics {
 }
 
 impl Source<&str> {
-    pub(super) fn find_text_column(self, segment: &SegmentReader) -> Option<ColumnId> {
+    pub(super) fn find_text_column(self, segment: &SegmentReader) -> Option<ColumnInfo<'_>> {
         let Self::Columns(path) = self else { return None };
-        segment
-            .find_columns(path)
-            .find(|column| column.value_type == ValueType::String)
-            .map(|column| column.id)
+        segment.find_columns(path).find(|column| column.value_type == ValueType::String)
     }
 }
 
@@ -131,10 +123,18 @@ impl<'a> GroupReader<'a> {
         match leaf {
             Leaf::Keyword { text, .. } => scores.fill(statistics.compute_inverse_frequency(text)),
             Leaf::Phrase(phrase) => {
-                if let Some(id) = field.source.find_text_column(self.segment)
-                    && let Some(column) = self.read_text(id)?
+                if let Some(info) = field.source.find_text_column(self.segment)
+                    && let Some(column) = self.read_text(info.id)?
                 {
-                    PhraseScorer::new(phrase, statistics).write_scores(phrase, &column, &rows, &mut scores);
+                    let scorer = PhraseScorer::new(phrase, statistics);
+                    if phrase.slop == 0 {
+                        scorer.write_scores(phrase, &column, &rows, &mut scores);
+                    } else {
+                        let set_score = |row, length, frequency| {
+                            scores[row as usize] = scorer.compute_score(length, frequency)
+                        };
+                        self.visit_sloppy_frequencies(phrase, (info, &column), &rows, set_score)?;
+                    }
                 }
             }
             _ => {}

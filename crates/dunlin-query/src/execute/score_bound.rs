@@ -127,7 +127,7 @@ impl GroupReader<'_> {
             Leaf::Keyword { text, .. } => statistics.get_field(field).compute_inverse_frequency(text),
             Leaf::Phrase(phrase) => {
                 let scorer = PhraseScorer::new(phrase, statistics.get_field(field));
-                if let Some(id) = field.source.find_text_column(self.segment)
+                if let Some(id) = field.source.find_text_column(self.segment).map(|column| column.id)
                     && let Some(column) = self.read_text(id)?
                     && let Some(scores) = scorer.compute_class_scores(phrase, &column)
                 {

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use dunlin_core::Result;
 use dunlin_segment::{
-    CodedColumn, ColumnId, ColumnInfo, IndexReader, IndexSource, MAX_INDEXED_ROWS, StringColumn, ValueType,
+    CodedColumn, ColumnId, ColumnInfo, IndexReader, IndexSource, MAX_INDEXED_ROWS, Shortcut, StringColumn,
+    ValueType,
 };
 
 use super::group::GroupReader;
@@ -45,6 +46,7 @@ impl<'a> GroupReader<'a> {
         }
         let first_row = self.group.get_first_row();
         let values = cell.get().and_then(|entry| entry.1.as_ref());
+        Shortcut::SharedDictionary.record_use_if(values.is_some());
         Ok(values.and_then(|values| values.view_strings(first_row..first_row + self.group.get_row_count())))
     }
 }

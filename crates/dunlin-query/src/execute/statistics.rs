@@ -91,7 +91,7 @@ impl<'a> StatisticsCollector<'a> {
     }
 
     fn bind_leaf(&mut self, leaf: &'a Leaf, field: BoundField<'a>, segment: &SegmentReader) {
-        let (values, terms) = match (leaf, field.source.find_text_column(segment)) {
+        let (values, terms) = match (leaf, field.source.find_text_column(segment).map(|column| column.id)) {
             (Leaf::Keyword { text, conversion, .. }, _) => {
                 let exists_leaf = Box::new(Leaf::Exists(conversion.clone()));
                 (LeafValues::Keyword { source: field.source, exists_leaf, leaf }, vec![text.as_str()])

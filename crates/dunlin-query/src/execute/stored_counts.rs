@@ -143,8 +143,7 @@ pub(super) fn read_bucket_counts(
         let start = minute.saturating_mul(MINUTE_MILLISECONDS);
         let (start, end) =
             (start.max(first_time), start.saturating_add(MINUTE_MILLISECONDS - 1).min(last_time));
-        let bucket = rounding.round_down(start);
-        (rounding.next_bucket(start) > end && rounding.round_down(end) == bucket).then_some(bucket)
+        Some(rounding.find_span(start)).filter(|span| end < span.end).map(|span| span.key)
     };
     let Some(buckets) = counts.minutes.iter().map(find_bucket).collect::<Option<Vec<_>>>() else {
         return Ok(None);

@@ -1,7 +1,7 @@
 //! Reads a row group into a batch, for a computed filter or a table aggregation.
 
 use dunlin_core::{HashSet, Result, SegmentId, check_step};
-use dunlin_segment::{Bitmap, ColumnInfo, NumberColumn, ValueType};
+use dunlin_segment::{Bitmap, ColumnInfo, NumberColumn, Shortcut, ValueType};
 
 use super::extraction::{extract_columns, find_plain_strings};
 use super::group::{GroupReader, StoredColumn, ValueColumn};
@@ -194,7 +194,9 @@ impl GroupReader<'_> {
         let are_regular =
             scan.fields.iter().zip(&columns).all(|(field, stored)| is_regular(stored, field.data_type));
         let mut matches = Bitmap::new_empty(candidates.len());
-        match regular_outcome.filter(|_| are_regular) {
+        let outcome = regular_outcome.filter(|_| are_regular && !self.scans_rows);
+        Shortcut::RegularColumns.record_use_if(outcome.is_some());
+        match outcome {
             _ if self.miss_count > old_miss_count => return Ok(candidates.clone()),
             Some(true) => return Ok(candidates.clone()),
             Some(false) => return Ok(matches),
@@ -237,6 +239,7 @@ impl<'a> TableCollector<'a> {
     }
 
     pub fn load_group(&mut self, reader: &mut GroupReader<'a>) -> Result<()> {
+        self.classifier.take_if(|_| reader.scans_rows);
         (self.first_row, self.columns) =
             (reader.group.get_first_row(), open_fields(reader, &self.plan.fields)?);
         if matches!(self.plan.request.output, TableOutput::TopRows { .. }) {
@@ -256,6 +259,7 @@ impl<'a> TableCollector<'a> {
             Some(classifier) => classifier.select_representatives(&self.columns, timestamps, rows)?,
             None => None,
         };
+        Shortcut::RowClasses.record_use_if(representatives.is_some());
         let rows = representatives.as_ref().map_or(rows, |representatives| Rows::List(&representatives.rows));
         let mut batch_end = 0;
         let output_slots = match &table.output {

@@ -413,6 +413,13 @@ fn merge_buckets(
         match seek_bucket(buckets, start, &other.key) {
             Ok(index) => {
                 buckets[index].doc_count += other.doc_count;
+                match (&mut buckets[index].key, &other.key) {
+                    (BucketKey::Value(value), BucketKey::Value(other)) => value.unify_type(other),
+                    (BucketKey::Composite(values), BucketKey::Composite(others)) => {
+                        values.iter_mut().zip(others).for_each(|(value, other)| value.unify_type(other))
+                    }
+                    _ => {}
+                }
                 if !other.children.is_empty() {
                     added_bytes += merge_lists(&mut buckets[index].children, &other.children, children);
                 }

@@ -584,7 +584,7 @@ impl Compiler<'_> {
     fn compile_date_histogram(&mut self, source: &ValueSource, rounding: &DateRounding) -> Result<Operation> {
         let rounding = rounding.compile()?;
         Ok(match self.compile_source(source, Usage::Dates)? {
-            (field, _) if field.is_timestamp() => Operation::TimeHistogram(rounding),
+            (field, _) if field.is_timestamp() && !self.scans_rows => Operation::TimeHistogram(rounding),
             (field, missing) => {
                 let transform = KeyTransform::DateHistogram { rounding, has_date_keys: false };
                 Operation::Keys(KeySource { field, missing, transform })

@@ -9,7 +9,7 @@ use dunlin_segment::ColumnPaths;
 use super::SearchPlan;
 use super::aggregation::{AggregationPlan, DOC_COUNT_FIELD, Operation};
 use super::field::{Source, ValueField};
-use super::node::{Node, SelectedFields};
+use super::node::{Leaf, Node, SelectedFields};
 use crate::table::TableOutput;
 
 /// Its methods return `None` for a part of a plan that depends on the identity of a row.
@@ -33,6 +33,10 @@ impl PathCollector {
     fn add_node(&mut self, node: &Node) -> Option<()> {
         match node {
             Node::Ids(_) | Node::Slice { .. } => return None,
+            // It reads sources.
+            Node::Leaf(leaf) if matches!(&**leaf, Leaf::Phrase(phrase) if phrase.may_span_values()) => {
+                return None;
+            }
             Node::All(_) | Node::None | Node::Leaf(_) => {}
             Node::Computed(plan) => self.add_fields(&plan.fields),
             Node::Bool(node) => self
@@ -80,6 +84,6 @@ impl SearchPlan {
             .iter()
             .chain(&self.term_lists)
             .try_for_each(|plan| collector.add_aggregation(plan))?;
-        self.is_exhaustive().then_some(collector.0)
+        (self.is_exhaustive() && self.may_use_caches()).then_some(collector.0)
     }
 }

@@ -151,7 +151,7 @@ impl Node {
 impl SearchPlan {
     /// A segment that fails the condition adds nothing to the result. `None` if no directory can rule one out.
     pub fn derive_directory_condition(&self) -> Option<DirectoryCondition> {
-        (self.kind == RequestKind::Search && self.term_lists.is_empty())
+        (self.kind == RequestKind::Search && self.term_lists.is_empty() && !self.scans_rows)
             .then(|| self.root.derive_directory_condition(false))?
     }
 }

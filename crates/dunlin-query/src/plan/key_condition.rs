@@ -165,7 +165,7 @@ impl Node {
 impl SearchPlan {
     /// It does not hold for the search's other passes over rows that do not match: scoring statistics and term listings.
     pub fn derive_key_condition(&self) -> KeyCondition {
-        match self.kind == RequestKind::Search && self.term_lists.is_empty() {
+        match self.kind == RequestKind::Search && self.term_lists.is_empty() && self.may_use_caches() {
             true => self.root.derive_key_condition(None),
             false => KeyCondition::accept_all(),
         }

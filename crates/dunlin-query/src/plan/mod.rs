@@ -42,10 +42,13 @@ use crate::*;
 pub struct SearchPlan {
     automaton_bytes: usize,
     pub(crate) kind: RequestKind,
+    pub(crate) is_deletion: bool,
+    pub(crate) scans_rows: bool,
     pub(crate) time_range: TimeRange,
     /// The query without `time_range`.
     pub(crate) root: Node,
     pub(crate) post_filter: Option<Node>,
+    /// Each is sorted.
     pub(crate) id_lists: Vec<Vec<String>>,
     /// The identifiers and words in `root`. Empty if they are not used to skip row groups.
     pub(crate) probes: Vec<FilterProbe>,
@@ -81,6 +84,7 @@ pub(crate) struct Compiler<'a> {
     partial_fields: &'a BTreeMap<String, PartialField>,
     aliased_indexes: &'a [(Vec<String>, Vec<String>)],
     is_deletion: bool,
+    scans_rows: bool,
     /// For the second reading of a deletion: a quoted number is text and a plain one a number, whatever its field's type.
     reads_own_types: bool,
     /// Set while the tokens of one text are compiled as separate predicates.
@@ -111,7 +115,15 @@ impl Compiler<'_> {
 impl SearchRequest {
     /// No row outside this range affects the result. A declared date format can change it.
     pub fn get_time_range<'a>(&self, schema: impl Into<BoundSchema<'a>>) -> TimeRange {
-        extract_time_range(&mut self.query.clone(), &mut FieldResolver::new(schema))
+        match self.extracts_time_range() {
+            true => extract_time_range(&mut self.query.clone(), &mut FieldResolver::new(schema)),
+            false => TimeRange::ALL,
+        }
+    }
+
+    /// A row scan tests each row's time. The other kinds of request are defined by their range.
+    fn extracts_time_range(&self) -> bool {
+        !self.scans_rows || self.kind != RequestKind::Search
     }
 
     /// Groups the `indexes` that can share a plan: those with one mapping and one table in `kinds`. Yields the request to
@@ -194,6 +206,7 @@ impl SearchPlan {
             partial_fields: &request.partial_fields,
             aliased_indexes: request.aliased_indexes.as_deref().unwrap_or_default(),
             is_deletion: request.is_deletion,
+            scans_rows: request.scans_rows,
             reads_own_types: false,
             split_text_tokens: None,
             leaf_count: 0,
@@ -204,7 +217,10 @@ impl SearchPlan {
         if request.is_deletion {
             request.query = request.create_deletion_query(&mut compiler.resolver)?;
         }
-        let time_range = extract_time_range(&mut request.query, &mut compiler.resolver);
+        let time_range = match request.extracts_time_range() {
+            true => extract_time_range(&mut request.query, &mut compiler.resolver),
+            false => TimeRange::ALL,
+        };
         let mut root = compiler.compile_query(&request.query)?;
         if request.is_deletion {
             (compiler.reads_own_types, compiler.leaf_count) = (true, 0);
@@ -215,7 +231,11 @@ impl SearchPlan {
         let uses_bm25 = request.uses_scores() && request.query.uses_bm25();
         compiler.constant_score =
             if request.uses_scores() { root.find_constant_score(uses_bm25) } else { Some(0.0) };
-        let probes = if request.kind == RequestKind::Search { root.list_probes() } else { Vec::new() };
+        let probes = if request.kind == RequestKind::Search && !request.scans_rows {
+            root.list_probes()
+        } else {
+            Vec::new()
+        };
         let post_filter =
             request.post_filter.as_ref().map(|query| compiler.compile_query(query)).transpose()?;
         let hits = compiler.compile_request_hits(&request)?;
@@ -235,7 +255,9 @@ impl SearchPlan {
             && term_lists.is_empty()
             && root.requires_identifier();
         let mut max_score = f32::INFINITY;
-        if let (Some(statistics), None, true) = (&request.statistics, compiler.constant_score, uses_bm25) {
+        if let (Some(statistics), None, true) =
+            (&request.statistics, compiler.constant_score, uses_bm25 && !request.scans_rows)
+        {
             root.remove_unmatched_fields(statistics);
             max_score = root.find_max_score(BoundField::NONE, statistics).unwrap_or(0.0);
         }
@@ -245,6 +267,8 @@ impl SearchPlan {
             max_aggregation_bytes: request.get_max_aggregation_bytes(),
             max_score,
             kind: request.kind,
+            is_deletion: request.is_deletion,
+            scans_rows: request.scans_rows,
             time_range,
             root,
             post_filter,
@@ -257,6 +281,7 @@ impl SearchPlan {
             },
             hits,
             count_limit: match request.track_total_hits {
+                _ if request.scans_rows => u64::MAX,
                 TrackTotalHits::Disabled => 0,
                 TrackTotalHits::UpTo(limit) => limit.saturating_add(1),
                 TrackTotalHits::Exact => u64::MAX,

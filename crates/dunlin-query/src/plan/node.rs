@@ -144,8 +144,18 @@ impl PatternFields {
         }
     }
 
-    /// Appends the selected fields that read `path`.
+    /// Appends the selected fields that read `path`, except a `.keyword` that can add no match.
     pub fn collect_fields<'a>(&'a self, path: &'a str, output: &mut Vec<(BoundField<'a>, &'a Node)>) {
+        self.collect_selected_fields(path, self.is_keyword_redundant, output)
+    }
+
+    /// With `skips_keyword`, the `.keyword` of an undeclared path is omitted if the path itself is selected.
+    pub fn collect_selected_fields<'a>(
+        &'a self,
+        path: &'a str,
+        skips_keyword: bool,
+        output: &mut Vec<(BoundField<'a>, &'a Node)>,
+    ) {
         let source = Source::Columns(path);
         for (name, node) in self.declared.get(path).into_iter().flatten() {
             output.push((BoundField { name: (name, ""), source }, node));
@@ -193,7 +203,7 @@ impl PatternFields {
                 path_node.map_or(&self.undeclared, Arc::as_ref),
             ));
         }
-        if !(is_selected && self.is_keyword_redundant) && has_subfields {
+        if !(is_selected && skips_keyword) && has_subfields {
             let name = [path, KEYWORD_SUFFIX].concat();
             if matches_wildcard(&self.pattern, &name) && !self.declared_names.contains(&name) {
                 output.push((
@@ -383,6 +393,12 @@ impl Node {
             }
             _ => self.list_positive_children().for_each(|node| node.visit_positive_leaves(visit)),
         }
+    }
+
+    /// Whether this is a union with [`Node::All`].
+    pub fn matches_all_rows(&self) -> bool {
+        matches!(self, Self::All(_))
+            || self.is_union_of_children() && self.list_positive_children().any(Self::matches_all_rows)
     }
 
     /// Whether a row matches exactly if it matches one of [`Self::list_positive_children`].

@@ -8,7 +8,7 @@ use dunlin_core::{HashMap, HashSet, Result, matches_wildcard};
 use dunlin_schema::{FieldMapping, Mapping, PathRule, RuleEffect, ValueOptions};
 
 use super::Compiler;
-use super::field::{FieldClass, KEYWORD, KEYWORD_SUFFIX, create_option_error};
+use super::field::{FieldClass, KEYWORD, KEYWORD_SUFFIX, Source, create_option_error};
 use super::node::{Node, PatternFields, SelectedFields};
 use crate::conversion::Conversion;
 use crate::*;
@@ -55,7 +55,7 @@ impl Compiler<'_> {
             let is_plain = |name: &&str| *name != TIMESTAMP_FIELD && mapping.fields.contains_key(*name);
             let (names, others): (Vec<_>, Vec<_>) = defaults.iter().map(String::as_str).partition(is_plain);
             selected
-                .push((1.0, vec![self.select_names("", &names.into_iter().collect(), &query.predicate)?]));
+                .push((1.0, self.select_pattern_fields("", &names.into_iter().collect(), &query.predicate)?));
             patterns = Vec::from_iter(
                 others.into_iter().map(split_boost).map(|(name, boost)| FieldPattern::new(name, boost)),
             );
@@ -68,8 +68,39 @@ impl Compiler<'_> {
         Ok(selected)
     }
 
-    pub(super) fn select_pattern(&mut self, pattern: &str, predicate: &Predicate) -> Result<SelectedFields> {
-        self.select_names(pattern, &HashSet::default(), predicate)
+    /// As [`Self::select_names`]. A segment visits only its own paths of a pattern, so a predicate that matches the rows
+    /// without a value is decided here, from the fields of the whole index.
+    pub(super) fn select_pattern_fields(
+        &mut self,
+        pattern: &str,
+        names: &HashSet<&str>,
+        predicate: &Predicate,
+    ) -> Result<Vec<SelectedFields>> {
+        let selected = self.select_names(pattern, names, predicate)?;
+        let (
+            Predicate::Match(options @ MatchOptions { matches_all_without_tokens: true, .. }),
+            SelectedFields::Pattern(fields),
+        ) = (predicate, &selected)
+        else {
+            return Ok(vec![selected]);
+        };
+        let (schema, mut nodes) = (self.resolver.schema, Vec::new());
+        let paths =
+            fields.declared.keys().map(String::as_str).chain(schema.list_kinds().map(|(path, _)| path));
+        paths.for_each(|path| fields.collect_fields(path, &mut nodes));
+        let has_unknown_paths = !schema.has_all_kinds() && !pattern.is_empty();
+        let mut nodes =
+            nodes.iter().map(|(_, node)| *node).chain(has_unknown_paths.then_some(&fields.undeclared));
+        let matches_all = nodes.any(Node::matches_all_rows);
+        matches_all.hash(&mut self.resolver.hasher);
+        let all_rows =
+            SelectedFields::One { name: pattern.to_owned(), source: Source::IndexName, node: Node::All(1.0) };
+        let predicate =
+            Predicate::Match(MatchOptions { matches_all_without_tokens: false, ..options.clone() });
+        Ok([self.select_names(pattern, names, &predicate)?]
+            .into_iter()
+            .chain(matches_all.then_some(all_rows))
+            .collect())
     }
 
     /// The class with which a pattern reads `field`, if it does. One field must not fail the searches of all others, so an
@@ -146,7 +177,7 @@ impl Compiler<'_> {
     }
 
     /// Selects the fields that match `pattern`, and the declared fields in `names`.
-    fn select_names(
+    pub(super) fn select_names(
         &mut self,
         pattern: &str,
         names: &HashSet<&str>,

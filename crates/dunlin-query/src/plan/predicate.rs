@@ -701,11 +701,16 @@ pub(super) fn check_template_bounds(predicate: &Predicate, template: Option<&Con
         .try_for_each(|literal| template.read_time_range(literal).map(drop))
 }
 
-/// Fails if the format of `template` does not read a bound of `predicate`, or a value in a list of which one resembles a date.
+/// Fails if the format of `template` does not read a bound of `predicate`, a value of a `term` or `terms` that is no
+/// number, or a value in a list of which one resembles a date.
 pub(super) fn check_template_literals(predicate: &Predicate, template: Option<&Conversion>) -> Result<()> {
     let Some(template @ Conversion::Date { format: Some(format), .. }) = template else { return Ok(()) };
+    let is_term = matches!(predicate, Predicate::Term { .. } | Predicate::Terms(_));
     let values = list_equal_values(predicate).filter(|values| {
-        values.iter().any(|value| parse_template_date(format, &replace_digits(&value.text)).is_some())
+        values.iter().any(|value| {
+            is_term && Value::parse_number(&value.text).is_none()
+                || parse_template_date(format, &replace_digits(&value.text)).is_some()
+        })
     });
     let bounds = list_bounds(predicate).filter(|_| matches!(predicate, Predicate::Range { .. }));
     bounds

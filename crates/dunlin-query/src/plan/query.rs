@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use dunlin_core::limits::MAX_QUERY_CLAUSES;
-use dunlin_core::{ErrorKind, Result, TimeRange, format_error, matches_wildcard};
+use dunlin_core::{ErrorKind, HashSet, Result, TimeRange, format_error, matches_wildcard};
 
 use super::Compiler;
 use super::field::{FieldClass, FieldResolver, KEYWORD_SUFFIX, Source};
@@ -92,7 +92,8 @@ impl Compiler<'_> {
         })
     }
 
-    fn compile_ids(&mut self, ids: Vec<String>) -> Node {
+    fn compile_ids(&mut self, mut ids: Vec<String>) -> Node {
+        ids.sort_unstable();
         self.id_lists.push(ids);
         Node::Ids(self.id_lists.len() - 1)
     }
@@ -277,13 +278,21 @@ impl Compiler<'_> {
             for (position, (source, class)) in self.resolver.resolve_name(name)?.into_iter().enumerate() {
                 // The second reading of `a.keyword`, as a path of its own, must not refuse what fits the first.
                 let is_second_reading = position > 0 && matches!(class, FieldClass::Undeclared { .. });
-                let is_lenient = query.is_lenient || has_wildcard || is_second_reading;
+                let inferred = self
+                    .resolver
+                    .schema
+                    .find_inferred_field(name)
+                    .filter(|_| source.borrow_path() == Source::Columns(name));
+                let is_date = matches!(&class, FieldClass::Typed(conversion) if conversion.is_date())
+                    || inferred.is_some_and(|field| field.inferred_type == InferredType::Date);
+                let is_lenient = query.is_lenient && !(query.checks_date_bounds && is_date)
+                    || has_wildcard
+                    || is_second_reading;
                 let predicate = &*match source {
                     Source::Timestamp => resolve_epoch_units(predicate, self.resolver.get_mapping()),
                     _ => Cow::Borrowed(predicate),
                 };
-                let is_path = source.borrow_path() == Source::Columns(name);
-                let mut node = match self.resolver.schema.find_inferred_field(name).filter(|_| is_path) {
+                let mut node = match inferred {
                     Some(field) => {
                         if field.inferred_type == InferredType::Date && !is_lenient {
                             self.check_date_literals(predicate, field)?;
@@ -299,9 +308,9 @@ impl Compiler<'_> {
             }
         }
         if has_wildcard {
-            selected.push(self.select_pattern(pattern, predicate)?);
+            selected.extend(self.select_pattern_fields(pattern, &HashSet::default(), predicate)?);
         } else if *predicate == Predicate::Exists && !field.is_literal {
-            let mut children = self.select_pattern(&format!("{pattern}.*"), predicate)?;
+            let mut children = self.select_names(&format!("{pattern}.*"), &HashSet::default(), predicate)?;
             // The field's own `.keyword` and multi-fields would add values that the field ignores.
             if let SelectedFields::Pattern(fields) = &mut children {
                 (fields.keyword, fields.scalar_keyword) = (Node::None, None);

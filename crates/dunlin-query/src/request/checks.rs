@@ -64,6 +64,7 @@ impl SearchRequest {
             size: 0,
             partial_fields: self.partial_fields.clone(),
             aliased_indexes: self.aliased_indexes.clone(),
+            scans_rows: self.scans_rows,
             ..Self::default()
         }
     }

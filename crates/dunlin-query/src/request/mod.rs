@@ -57,8 +57,11 @@ pub struct SearchRequest {
     /// For each of [`SearchRequest::list_index_clauses`], the indexes that it reaches only through an alias. `None` until
     /// the catalog has been asked.
     pub aliased_indexes: Option<AliasedIndexes>,
-    /// The matches will be deleted, so a doubtful query is refused or read narrowly.
+    /// The matches will be deleted, so a doubtful query is refused or read narrowly, no cache is used, and the row of each hit
+    /// is verified.
     pub is_deletion: bool,
+    /// For tests: every row is evaluated, without any [`dunlin_segment::Shortcut`] that depends on derived data.
+    pub scans_rows: bool,
 }
 
 pub type AliasedIndexes = Vec<(Vec<String>, Vec<String>)>;
@@ -174,6 +177,7 @@ impl Default for SearchRequest {
             partial_fields: BTreeMap::new(),
             aliased_indexes: None,
             is_deletion: false,
+            scans_rows: false,
         }
     }
 }

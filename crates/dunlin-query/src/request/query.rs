@@ -114,6 +114,8 @@ pub struct FieldQuery {
     /// A literal that does not fit a field's declared type matches nothing instead of being an error.
     /// Fields that a pattern with `*` selects are always lenient.
     pub is_lenient: bool,
+    /// A named date field is not lenient. Only for a range.
+    pub checks_date_bounds: bool,
 }
 
 /// The pattern of a query that names no field. It selects the index's default fields, or else every field.
@@ -324,6 +326,12 @@ impl Query {
     }
 
     pub fn from_field(field: FieldPattern, predicate: Predicate) -> Self {
-        Self::Field(FieldQuery { fields: vec![field], predicate, tie_breaker: 0.0, is_lenient: false })
+        Self::Field(FieldQuery {
+            fields: vec![field],
+            predicate,
+            tie_breaker: 0.0,
+            is_lenient: false,
+            checks_date_bounds: false,
+        })
     }
 }

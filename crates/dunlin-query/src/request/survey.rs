@@ -132,6 +132,7 @@ impl SearchRequest {
             aggregations,
             partial_fields: self.partial_fields.clone(),
             aliased_indexes: self.aliased_indexes.clone(),
+            scans_rows: self.scans_rows,
             ..Self::default()
         };
         let mut requests = vec![create_request(&self.query, Vec::new())];

@@ -32,6 +32,7 @@ impl SearchRequest {
             track_total_hits: TrackTotalHits::Disabled,
             aggregations: aggregations.collect(),
             partial_fields: self.partial_fields.clone(),
+            scans_rows: self.scans_rows,
             ..Self::default()
         }
     }

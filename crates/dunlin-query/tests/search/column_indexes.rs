@@ -2,7 +2,7 @@
 //! with several blocks, hashed postings and codes of every width. `properties.rs` covers mappings and value types.
 
 use dunlin_query::*;
-use dunlin_schema::{FieldMapping, FieldType, Mapping};
+use dunlin_schema::{FieldKinds, FieldMapping, FieldType, Mapping, ValueKind};
 use dunlin_segment::GroupLimits;
 use fastrand::Rng;
 use serde_json::json;
@@ -188,7 +188,7 @@ fn word_in_any_field_reads_no_column_once_letter_pairs_are_built() {
             ..SearchRequest::default()
         };
         let [expected, actual] =
-            [Access::Plain, Access::Indexed { builds_eagerly: true }].map(|mut access| {
+            [Access::RowScan, Access::Indexed { builds_eagerly: true }].map(|mut access| {
                 run_search(&request, &mapping, &segments, &mut access).unwrap().total.unwrap().value
             });
         assert_eq!((actual, expected > 0), (expected, has_matches), "{word}");
@@ -215,6 +215,30 @@ fn letter_pairs_keep_their_columns_beside_stored_timestamp_text() {
             assert_eq!(result.unwrap().total.unwrap().value, 1, "{word} beside {timestamp}");
         }
     }
+}
+
+#[test]
+fn equal_dictionaries_of_two_paths_keep_their_own_conversions() {
+    let kinds = [("code", ValueKind::Text.into()), ("code.keyword", ValueKind::Integer.into())];
+    let (mapping, kinds) = (Mapping::default(), FieldKinds::from_sorted(kinds.to_vec(), false));
+    let create_document = |row: u64| {
+        let source = json!({(["code", "code.keyword"][row as usize / 100]): (["7", "x"][row as usize % 2])});
+        Document::new(START_TIME, 0, row + 1, &source)
+    };
+    let documents = Vec::from_iter((0..200).map(create_document));
+    let limits = GroupLimits { max_rows: 100, ..GroupLimits::default() };
+    let segments = [Segment::build(1, &mapping, documents.iter().collect(), limits)];
+    let child =
+        create_aggregation("distinct", AggregationKind::Cardinality(create_source("code")), Vec::new());
+    let terms = AggregationKind::Terms(TermsAggregation::new(create_source("code.keyword")));
+    let request = SearchRequest {
+        aggregations: vec![create_aggregation("terms", terms, vec![child])],
+        ..SearchRequest::default()
+    };
+    let schema = BoundSchema { mapping: &mapping, kinds: Some(&kinds) };
+    let [expected, actual] = [Access::RowScan, Access::Plain]
+        .map(|mut access| run_search(&request, schema, &segments, &mut access).unwrap());
+    assert_eq!(json!(actual), json!(expected));
 }
 
 #[test]

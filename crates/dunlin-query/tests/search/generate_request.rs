@@ -207,7 +207,13 @@ impl RequestGenerator<'_> {
         }
         let fields =
             patterns.iter().map(|pattern| FieldPattern::new(*pattern, self.pick(&[1.0, 2.0]))).collect();
-        Query::Field(FieldQuery { fields, predicate, tie_breaker: self.pick(&[0.0, 0.5]), is_lenient: true })
+        Query::Field(FieldQuery {
+            fields,
+            predicate,
+            tie_breaker: self.pick(&[0.0, 0.5]),
+            is_lenient: true,
+            checks_date_bounds: false,
+        })
     }
 
     pub fn generate_query(&mut self, depth: u32, is_scored: bool) -> Query {

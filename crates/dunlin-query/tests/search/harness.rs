@@ -181,6 +181,8 @@ pub fn merge_by_shard(segments: &[Segment], mapping: &Mapping, limits: GroupLimi
 }
 
 pub enum Access<'a> {
+    /// As `Plain`, but each row is evaluated, without any stored filter, postings or count.
+    RowScan,
     /// Every segment is searched in full, with all of its chunks in memory.
     Plain,
     /// With in-memory indexes, and without collecting hits from a segment that can have none.
@@ -229,6 +231,8 @@ pub fn run_search<'a>(
     access: &mut Access,
 ) -> Result<SearchResult> {
     let mut request: SearchRequest = postcard::from_bytes(&postcard::to_stdvec(request).unwrap()).unwrap();
+    // A row scan lists the terms of all times, for which the other accesses would need the root's pass.
+    request.scans_rows = matches!(access, Access::RowScan) && !request.needs_term_listing();
     if request.needs_statistics() {
         request.statistics =
             Some(run_search(&request.create_statistics_request(), schema, segments, access)?.statistics);
@@ -247,7 +251,7 @@ pub fn run_search<'a>(
         }
     };
     let condition = plan.derive_key_condition();
-    let is_plain = matches!(access, Access::Plain);
+    let is_plain = matches!(access, Access::Plain | Access::RowScan);
     let paths = plan.list_column_paths().filter(|_| matches!(access, Access::Combined));
     let combined = paths.map(|paths| search_combined(&plan, &paths, segments)).transpose()?.flatten();
     combined.iter().try_for_each(|partial| merged.merge(partial, &request))?;
@@ -258,7 +262,7 @@ pub fn run_search<'a>(
     }) {
         let summary = &segment.built.summary;
         let partial = match access {
-            Access::Plain => plan.search_segment(
+            Access::Plain | Access::RowScan => plan.search_segment(
                 &segment.create_context(HitMode::Collect),
                 &segment.reader,
                 &segment.built.bytes,

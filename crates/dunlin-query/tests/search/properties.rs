@@ -180,6 +180,7 @@ impl Fixture {
         let mut results = Vec::new();
         for layout in &self.layouts {
             for access in [
+                &mut Access::RowScan,
                 &mut Access::Plain,
                 &mut Access::Combined,
                 &mut Access::Indexed { builds_eagerly: true },

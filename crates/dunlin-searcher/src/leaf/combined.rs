@@ -9,7 +9,7 @@ use std::time::Duration;
 use dunlin_core::{HashMap, RequestLimits, Result, SegmentId, StepOptions, TimeRange};
 use dunlin_query::{HitMode, PartialResult, ReadStrategy, SearchPlan, SegmentContext};
 use dunlin_scheduler::{InlineSlot, Lane};
-use dunlin_segment::ColumnPaths;
+use dunlin_segment::{ColumnPaths, Shortcut};
 use futures::{StreamExt, stream};
 use roaring::RoaringBitmap;
 
@@ -209,6 +209,7 @@ impl Execution<'_> {
         };
         let (merged, answered) = self.ticket.run_pool_job(search_all).await??;
         self.merge_result(&merged, Duration::ZERO)?;
+        Shortcut::CombinedSegment.record_use_if(!answered.is_empty());
         self.node
             .metrics
             .combined_segments

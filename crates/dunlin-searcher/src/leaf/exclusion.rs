@@ -11,7 +11,7 @@ use dunlin_core::{CpuPriority, ErrorKind, HashMap, HashSet, IdDirectory, Result,
 use dunlin_protocol::{ObjectId, SegmentLocation};
 use dunlin_query::{DirectoryCondition, SearchPlan};
 use dunlin_scheduler::{InlineSlot, Phase};
-use dunlin_segment::DirectoryKey;
+use dunlin_segment::{DirectoryKey, Shortcut};
 use futures::{StreamExt, stream};
 
 use super::Execution;
@@ -164,6 +164,7 @@ impl Execution<'_> {
             .run_until(self.deadline, Box::pin(self.find_excluded_segments(shards, &mut excluded)));
         self.ticket.measure_phase(Phase::Load, search).await;
         self.node.metrics.excluded_segments.inc_by(excluded.len() as u64);
+        Shortcut::IdDirectory.record_use_if(!excluded.is_empty());
         let _ = self.excluded_segments.set(excluded);
     }
 }

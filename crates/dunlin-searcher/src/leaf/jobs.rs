@@ -7,13 +7,12 @@ use std::time::Duration;
 
 use dunlin_core::{ErrorKind, Result};
 use dunlin_scheduler::InlineSlot;
+use dunlin_segment::Shortcut;
 
 use super::{Execution, SegmentWork, limit_inline_duration};
 use crate::reading::SegmentJob;
 
-/// A segment that is expected to take longer runs on the CPU pool, where it cannot delay I/O.
-const MAX_INLINE_DURATION: Duration = Duration::from_millis(4);
-/// Once a search has run for `MAX_INLINE_DURATION`, a segment of this much goes to the pool too, where it gets
+/// Once a search has run for `max_inline_duration`, a segment of this much goes to the pool too, where it gets
 /// all cores.
 const MIN_PARALLEL_DURATION: Duration = Duration::from_micros(250);
 /// Once a search has run for this long, and its remaining segments are expected to take as long again, they all go to
@@ -87,6 +86,7 @@ impl Execution<'_> {
         }
         if !pool_jobs.is_empty() {
             slot.release();
+            Shortcut::PoolBatch.record_use();
             blocked.extend(self.run_batches(pool_jobs).await?);
         }
         Ok(blocked)
@@ -109,10 +109,11 @@ impl Execution<'_> {
     }
 
     fn is_expensive(&self, work: &SegmentWork) -> bool {
-        let duration = self.estimate_duration(work.cost);
-        duration > MAX_INLINE_DURATION
+        let (duration, max_inline_duration) =
+            (self.estimate_duration(work.cost), self.node.config.max_inline_duration);
+        duration > max_inline_duration
             || duration > MIN_PARALLEL_DURATION
-                && self.progress.lock().cost.0 > MAX_INLINE_DURATION
+                && self.progress.lock().cost.0 > max_inline_duration
                 && self.node.environment.get_core_count() > 1
     }
 

@@ -14,6 +14,7 @@ use dunlin_cluster::Member;
 use dunlin_core::{NodeId, Result, TimeRange, format_error};
 use dunlin_query::RequestKind;
 use dunlin_scheduler::{InlineSlot, Phase};
+use dunlin_segment::Shortcut;
 use futures::future::{BoxFuture, try_join_all};
 
 use super::{Execution, estimate_row_count};
@@ -209,6 +210,7 @@ impl Execution<'_> {
         home_request.tasks.iter_mut().for_each(SegmentTask::move_to_home);
         let node = self.node;
         node.metrics.offloaded_segments.inc_by(task_indexes.len() as u64);
+        Shortcut::Offloading.record_use();
         let (candidates, send_time) =
             ([home, node.local_member.clone()], node.environment.get_monotonic_time());
         let serve = || node.run_leaf_request(&request);

@@ -10,6 +10,7 @@ use std::time::Duration;
 use dunlin_core::{CpuPriority, ErrorKind, Result, StepOptions};
 use dunlin_query::{HitMode, PartialResult};
 use dunlin_scheduler::{InlineSlot, Lane};
+use dunlin_segment::Shortcut;
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -56,6 +57,7 @@ impl Execution<'_> {
             slot.acquire().await;
             if let Some(result) = self.find_cell(run)? {
                 self.node.metrics.cell_hits.inc();
+                Shortcut::Cell.record_use();
                 self.merge_cached_result(&result)?;
                 run.role = RunRole::from_result(&result, self.request.get_hit_limit());
                 continue;
@@ -103,6 +105,7 @@ impl Execution<'_> {
             let (summary, plan) = (&task.entry.summary, &self.plans[task.index as usize]);
             let is_candidate = may_join_run(summary, &node.config)
                 && plan.is_exhaustive()
+                && plan.may_use_caches()
                 && !(plan.is_identifier_lookup() && needs_only_hits)
                 && plan.get_time_range().overlaps(summary.time_range);
             if is_candidate { candidates.push(task_index) } else { others.push((task_index, RunRole::None)) }
@@ -235,6 +238,7 @@ impl Execution<'_> {
         let Some(result) = result else { return Ok(()) };
         run.role = RunRole::from_result(&result, self.request.get_hit_limit());
         self.node.metrics.executed_runs.inc();
+        Shortcut::Run.record_use();
         self.merge_result(&result, Duration::ZERO)?;
         if let Some(key) = self.create_cell_key(run) {
             self.node.cells.insert_cell(key, Arc::new(result));

@@ -7,6 +7,7 @@ use dunlin_cluster::Role;
 use dunlin_core::Result;
 use dunlin_query::RequestKind;
 use dunlin_scheduler::Phase;
+use dunlin_segment::Shortcut;
 use dunlin_views::Resolved;
 
 use super::RootSearch;
@@ -93,6 +94,7 @@ impl RootSearch<'_> {
             true => Box::pin(self.search_by_shard(fan_out)).await?,
             false => None,
         };
+        Shortcut::SearchByShard.record_use_if(searched.is_some());
         let resolved = match searched {
             Some(searched) => Resolved::Current(searched),
             None => {

@@ -11,6 +11,7 @@ use dunlin_protocol::KeyCondition;
 use dunlin_query::{BoundRequest, SearchPlan};
 use dunlin_scheduler::Phase;
 use dunlin_schema::FieldKinds;
+use dunlin_segment::Shortcut;
 use dunlin_views::{Resolved, SetCheck, SetSelection};
 
 use super::{MAX_STALE_RESTART_COUNT, RootSearch};
@@ -76,6 +77,7 @@ impl RootSearch<'_> {
         let mut start_time =
             if self.request.reads_all_times() { TimeRange::ALL } else { self.time_range }.start;
         node.metrics.index_sets.inc_by(u64::from(restart_count == 0));
+        Shortcut::IndexSet.record_use();
         let mut set = node.views.open_index_set(indexes, start_time);
         let mut binding = self.bind_set(set.merge_field_kinds())?;
         let mut condition = binding.condition.clone();

@@ -153,8 +153,16 @@ impl RootSearch<'_> {
         let mut slot = InlineSlot::new(ticket);
         slot.acquire().await;
         let result = merged.finalize_result()?;
-        let (fetch, mut rows) =
-            (node.fetch_hit_rows(slot, deadline, &placement, &result, &options.hit_content), Vec::new());
+        let (fetch, mut rows) = (
+            node.fetch_hit_rows(
+                slot,
+                deadline + crate::fetch::FETCH_GRACE_PERIOD,
+                &placement,
+                &result,
+                &options.hit_content,
+            ),
+            Vec::new(),
+        );
         for (_, fetched) in ticket.measure_phase(Phase::Fetch, fetch).await? {
             rows.extend(fetched?);
         }

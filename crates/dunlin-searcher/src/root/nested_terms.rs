@@ -7,6 +7,7 @@ use std::sync::Arc;
 use dunlin_core::{Error, ErrorKind, Result, ShardId};
 use dunlin_query::{SearchRequest, SearchResult, TermsPasses};
 use dunlin_scheduler::InlineSlot;
+use dunlin_segment::Shortcut;
 
 use super::{Outcome, RootSearch};
 use crate::placement::Placement;
@@ -29,6 +30,7 @@ impl RootSearch<'_> {
                 result => return result,
             }
         }
+        Shortcut::TermsPasses.record_use();
         let mut passes = TermsPasses::new(request);
         loop {
             slot.acquire().await;

@@ -4,9 +4,10 @@
 
 use std::sync::Arc;
 
-use dunlin_core::{Error, Result, ShardId, format_error};
+use dunlin_core::{Error, Result, ShardId, TimeRange, format_error};
 use dunlin_query::SearchRequest;
 use dunlin_scheduler::InlineSlot;
+use dunlin_segment::Shortcut;
 
 use super::{Outcome, RootSearch};
 use crate::placement::Placement;
@@ -27,6 +28,13 @@ fn check_row_count(row_count: u64) -> Result<()> {
 }
 
 impl RootSearch<'_> {
+    /// Whether the search has such aggregations, and its own pass omits times of any index.
+    pub(super) fn needs_listing_pass(&self) -> bool {
+        self.request.needs_term_listing()
+            && (self.request.group_indexes(self.indexes, self.kinds))
+                .any(|(request, schema, _)| request.get_time_range(schema) != TimeRange::ALL)
+    }
+
     /// Sets the listed keys of `request`. `placement` has no time bound.
     pub(super) async fn list_zero_count_terms(
         &self,
@@ -37,6 +45,7 @@ impl RootSearch<'_> {
         needs_restart: &impl Fn(u32, ShardId, &Error) -> bool,
     ) -> Result<()> {
         check_row_count(placement.tasks.iter().map(|task| u64::from(task.entry.summary.row_count)).sum())?;
+        Shortcut::TermListing.record_use();
         let listing = Arc::new(request.create_term_listing_request());
         request.apply_term_listing(self.run_pass(placement, &listing, slot, outcome, needs_restart).await?);
         Ok(())

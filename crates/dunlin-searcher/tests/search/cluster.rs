@@ -91,6 +91,7 @@ pub fn create_term_query(field: &str, value: &str) -> Query {
         predicate: Predicate::Term { value: Literal::from_text(value), is_case_insensitive: false },
         tie_breaker: 0.0,
         is_lenient: false,
+        checks_date_bounds: false,
     })
 }
 

@@ -217,6 +217,7 @@ async fn partial_search_waits_once_for_a_failing_store() {
         assert_eq!(response.failures.len(), 1);
         assert_eq!(response.timed_out, timeout_seconds == Some(1));
         assert_eq!(read_answer(&response).1, cluster.compute_answer(&[&index]).1[..3]);
+        assert_eq!(read_answer(&response).0, 3, "the total counts segments whose hits were omitted");
     }
 }
 

@@ -81,7 +81,7 @@ fn create_aggregations(kind: usize) -> Vec<Aggregation> {
 impl Fixture {
     async fn start(searcher_count: usize, config: SearcherConfig) -> Self {
         let config = SearcherConfig { min_run_segment_bytes: 0, ..config };
-        let plain_config = SearcherConfig { result_cache_bytes: 0, run_cache_bytes: 0, ..Default::default() };
+        let plain_config = SearcherConfig { scans_rows: true, ..Default::default() };
         let clusters =
             [TestCluster::start(searcher_count, config).await, TestCluster::start(1, plain_config).await];
         let next_id = SegmentId { shard: ShardId(1), epoch: Epoch(1), number: 1 };

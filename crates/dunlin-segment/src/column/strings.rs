@@ -312,7 +312,7 @@ impl<'a> StringColumn<'a> {
     }
 
     /// The values that start with `prefix` and satisfy `predicate`, which is called at most once per entry. If there
-    /// are `substrings`, the lowercased form of every such value contains one.
+    /// are `substrings`, the lowercased or case-folded form of every such value contains one.
     pub fn select_pattern(
         &self,
         postings: Option<Postings<'a>>,

@@ -7,12 +7,13 @@ use crate::analyzer::{has_escape, is_delimiter};
 use crate::packed::StringTable;
 
 const BLOCK_BYTES: usize = 64;
-/// The first bytes of U+0130 and U+212A, the only other characters whose lowercase form is ASCII.
-const ASCII_FOLDING_LEAD_BYTES: [u8; 2] = [0xc4, 0xe2];
+/// The first bytes of U+0130, U+017F and U+212A, the only other characters whose lowercase or case-folded form has an
+/// ASCII letter.
+const ASCII_FOLDING_LEAD_BYTES: [u8; 3] = [0xc4, 0xc5, 0xe2];
 /// Bounds the comparison at each position.
 const MAX_NEEDLE_BYTES: usize = 40;
 
-/// The entries whose lowercased form may contain one of `substrings`, or `None` if there are no substrings.
+/// The entries whose lowercased or case-folded form may contain one of `substrings`, or `None` if there are no substrings.
 pub(super) fn find_substring_candidates(table: &StringTable<'_>, substrings: &[String]) -> Option<Bitmap> {
     let candidates =
         substrings.iter().map(|substring| search_substring(table, substring.as_bytes(), false).1);

@@ -20,7 +20,8 @@ fn record_build(known: &FirstValues, documents: &[Document]) -> FirstValues {
         source: document.source.as_bytes(),
     }));
     let mut novel_rows = NovelRows::new(known.get_kinds());
-    build_segments(SegmentId::default, &Mapping::default(), &rows, &mut novel_rows).unwrap();
+    build_segments(SegmentId::default, &Mapping::default(), &rows, &mut novel_rows, Default::default())
+        .unwrap();
     let rows = rows.iter().filter(|row| novel_rows.sequences.contains(&row.sequence));
     record_first_values(known, &Mapping::default(), rows.map(|row| (row.source, row.sequence.0 as i64)))
         .unwrap()

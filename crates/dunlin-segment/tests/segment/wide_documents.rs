@@ -22,7 +22,9 @@ fn divides_rows_with_ids_as_keys_into_segments_with_bounded_fields() {
     let rows: Vec<_> = rows.collect();
     let kinds = dunlin_schema::FieldKinds::get_empty();
     let novel_rows = &mut dunlin_segment::NovelRows::new(&kinds);
-    let segments = build_segments(SegmentId::default, &Mapping::default(), &rows, novel_rows).unwrap();
+    let segments =
+        build_segments(SegmentId::default, &Mapping::default(), &rows, novel_rows, Default::default())
+            .unwrap();
     assert!(segments.len() > 1);
     let mut remaining_rows = &rows[..];
     for (segment, hashes) in segments {

@@ -17,7 +17,7 @@ use dunlin_protocol::{
     ShardSetView, ShardViewRequest, ViewRequirement,
 };
 use dunlin_schema::{FieldKinds, FirstValues};
-use dunlin_segment::{KeyFilter, prefetch_elements};
+use dunlin_segment::{KeyFilter, Shortcut, prefetch_elements};
 use futures::future::{join_all, select_all};
 use parking_lot::Mutex;
 
@@ -520,7 +520,10 @@ impl IndexSet<'_> {
             }
             candidates.retain(|(.., condition, slot)| {
                 slot.and_then(FilterSlot::get_filter).is_none_or(|filter| {
-                    condition.is_satisfied(|key| filter.may_have_key(key), |id| filter.find_bounds(id))
+                    let may_match =
+                        condition.is_satisfied(|key| filter.may_have_key(key), |id| filter.find_bounds(id));
+                    Shortcut::KeyFilter.record_use_if(!may_match);
+                    may_match
                 })
             });
             let mut candidates = candidates.iter().peekable();

@@ -20,6 +20,7 @@ mod esql;
 mod field_kinds;
 mod field_types;
 mod index_clauses;
+mod layouts;
 mod mappings;
 mod paging;
 mod pipelines;
