@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use dunlin_core::codec::{decode_message, encode_message};
 use dunlin_core::{ErrorKind, MonotonicTime, NodeId, Result, ShardId, format_error};
-use dunlin_protocol::Rpc;
+use dunlin_protocol::{MessagePolicy, Rpc};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,7 @@ impl<R: Rpc> Rpc for ForwardedRead<R> {
     const NAME: &str = "ForwardedRead";
     const MAX_INLINE_RESPONSE_BYTES: usize = R::MAX_INLINE_RESPONSE_BYTES;
     const IS_CHANGE: bool = R::IS_CHANGE;
+    const MESSAGE_POLICY: MessagePolicy = R::MESSAGE_POLICY;
     type Response = R::Response;
 }
 

@@ -15,13 +15,28 @@ pub fn encode_message<T: Serialize + ?Sized>(message: &T) -> Result<Vec<u8>> {
 }
 
 /// postcard's own outputs call `memcpy` for each integer, though most have one byte.
-struct VectorOutput(Vec<u8>);
+struct VectorOutput<'a>(Vec<u8>, &'a mut dyn FnMut(usize) -> bool);
 
-impl postcard::ser_flavors::Flavor for VectorOutput {
+impl VectorOutput<'_> {
+    #[cold]
+    fn grow_buffer(&mut self, added_length: usize) -> postcard::Result<()> {
+        if !self.1(self.0.len() + added_length) {
+            return Err(postcard::Error::SerializeBufferFull);
+        }
+        // The space behind a long slice holds the fields that follow it without another copy.
+        self.0.reserve(added_length + added_length / 64);
+        Ok(())
+    }
+}
+
+impl postcard::ser_flavors::Flavor for VectorOutput<'_> {
     type Output = Vec<u8>;
 
     #[inline(always)]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if self.0.capacity() - self.0.len() < bytes.len() {
+            self.grow_buffer(bytes.len())?;
+        }
         match *bytes {
             [first] => self.0.push(first),
             [first, second] => self.0.extend_from_slice(&[first, second]),
@@ -42,8 +57,19 @@ impl postcard::ser_flavors::Flavor for VectorOutput {
 
 /// Encodes `message` at the end of `buffer`.
 pub fn append_message<T: Serialize + ?Sized>(message: &T, buffer: Vec<u8>) -> Result<Vec<u8>> {
-    let _scope = MessageScope::enter();
-    postcard::serialize_with_flavor(message, VectorOutput(buffer)).map_err(create_encoding_error::<T>)
+    append_limited_message(message, buffer, &mut |_| Ok(()))
+}
+
+/// Before `buffer` grows, `check_length` gets the length that it needs. Its error ends the encoding.
+pub fn append_limited_message<T: Serialize + ?Sized>(
+    message: &T,
+    buffer: Vec<u8>,
+    check_length: &mut dyn FnMut(usize) -> Result<()>,
+) -> Result<Vec<u8>> {
+    let (_scope, mut refusal) = (MessageScope::enter(), None);
+    let mut admit_length = |length| check_length(length).map_err(|error| refusal = Some(error)).is_ok();
+    let result = postcard::serialize_with_flavor(message, VectorOutput(buffer, &mut admit_length));
+    result.map_err(|error| refusal.unwrap_or_else(|| create_encoding_error::<T>(error)))
 }
 
 /// The length that [`encode_message`] would return.
@@ -58,8 +84,13 @@ fn create_encoding_error<T: ?Sized>(error: postcard::Error) -> crate::Error {
 }
 
 pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    decode_prefix(bytes).map(|(message, _)| message)
+}
+
+/// Also returns the bytes behind the value.
+pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8])> {
     let _scope = MessageScope::enter();
-    postcard::from_bytes(bytes)
+    postcard::take_from_bytes(bytes)
         .map_err(|error| format_error!(Corrupt, "cannot decode {}: {error}", std::any::type_name::<T>()))
 }
 

@@ -34,7 +34,10 @@ pub use ids::{Epoch, IndexUuid, NodeId, SegmentId, SequenceNumber, ShardId, Stre
 pub use job_cancellation::{check_job_cancellation, is_job_cancelled};
 pub use memory_budget::{MemoryBudget, MemoryReservation, ReservationPart, hash_tenant};
 pub use read_counts::ReadCounts;
-pub use request_identity::{RequestIdentity, call_with_identity, get_request_identity, run_with_identity};
+pub use request_identity::{
+    RequestIdentity, call_with_identity, get_request_identity, retain_memory, run_in_own_scope,
+    run_with_identity,
+};
 pub use request_limits::RequestLimits;
 pub use row::{FetchedRow, RowMetadata};
 pub use segment_summary::{ChunkRange, SegmentSummary};

@@ -197,6 +197,14 @@ impl MemoryReservation {
         self.update_size(Admission::WithinShare, |old_bytes| old_bytes.saturating_add(byte_count))
     }
 
+    /// Raises the reservation to `byte_count` by the rule of [`MemoryBudget::reserve_for_write`].
+    pub fn admit_bytes(&self, byte_count: usize) -> Result<()> {
+        if byte_count <= self.get_byte_count() {
+            return Ok(());
+        }
+        self.update_size(Admission::Write, |old_bytes| old_bytes.max(byte_count))
+    }
+
     /// For what a write adds to its admitted size. It is admitted as in [`MemoryBudget::reserve_for_write`], but fails
     /// with `BodyTooLarge` once this reservation alone exceeds the share of an idle node.
     pub fn grow_for_write(&self, byte_count: usize) -> Result<()> {

@@ -2,7 +2,11 @@
 //!
 //! Invariant: pool jobs and calls to other nodes inherit it. A spawned task does not, since it may serve other requests.
 
+use std::cell::RefCell;
+
 use serde::{Deserialize, Serialize};
+
+use crate::MemoryReservation;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestIdentity {
@@ -14,21 +18,36 @@ pub struct RequestIdentity {
     pub request_id: u64,
 }
 
+struct RequestScope {
+    identity: Option<RequestIdentity>,
+    retained_memory: RefCell<Vec<MemoryReservation>>,
+}
+
 tokio::task_local! {
-    static IDENTITY: Option<RequestIdentity>;
+    static SCOPE: RequestScope;
 }
 
 pub fn get_request_identity() -> Option<RequestIdentity> {
-    IDENTITY.try_get().ok().flatten()
+    SCOPE.try_with(|scope| scope.identity).ok().flatten()
+}
+
+/// Keeps `memory` until the future of the innermost [`run_with_identity`] is dropped.
+pub fn retain_memory(memory: MemoryReservation) {
+    let _ = SCOPE.try_with(|scope| scope.retained_memory.borrow_mut().push(memory));
 }
 
 pub fn run_with_identity<F: Future>(
     identity: Option<RequestIdentity>,
     future: F,
 ) -> impl Future<Output = F::Output> {
-    IDENTITY.scope(identity, future)
+    SCOPE.scope(RequestScope { identity, retained_memory: RefCell::default() }, future)
+}
+
+/// For one of the steps of a long request. What `future` retains is released when it ends.
+pub fn run_in_own_scope<F: Future>(future: F) -> impl Future<Output = F::Output> {
+    run_with_identity(get_request_identity(), future)
 }
 
 pub fn call_with_identity<T>(identity: Option<RequestIdentity>, function: impl FnOnce() -> T) -> T {
-    IDENTITY.sync_scope(identity, function)
+    SCOPE.sync_scope(RequestScope { identity, retained_memory: RefCell::default() }, function)
 }

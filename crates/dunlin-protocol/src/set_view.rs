@@ -138,4 +138,4 @@ pub struct ShardSetView {
     pub stale_age: Option<std::time::Duration>,
 }
 
-declare_rpc!(125, SetViewRequest => Vec<Result<ShardSetView, Error>>, max_inline_response_bytes = 256 << 10);
+declare_rpc!(125, SetViewRequest => Vec<Result<ShardSetView, Error>>, policy = Retained, max_inline_response_bytes = 256 << 10);

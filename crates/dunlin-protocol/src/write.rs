@@ -223,7 +223,7 @@ pub struct StoredDocument {
     pub source: Bytes,
 }
 
-declare_rpc!(101, GetRequest => GetResponse);
+declare_rpc!(101, GetRequest => GetResponse, policy = Retained);
 
 /// `_refresh`: answered once every later view of `shard` includes every write acknowledged before it arrived.
 #[derive(Clone, Debug, Serialize, Deserialize)]

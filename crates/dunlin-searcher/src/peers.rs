@@ -297,7 +297,7 @@ impl Peers {
         let _timer = RequestTimer(self, self.environment.get_monotonic_time());
         match self.send_request(member, request, MAX_SEARCH_DURATION).await {
             Ok(body) => Ok(body?),
-            Err(error) if error.kind.is_transient() => {
+            Err(error) if error.kind.is_transient() && !dunlin_cluster::is_message_refusal(&error) => {
                 self.update_peer(member.id, |peer| peer.is_suspect = true);
                 drop(self.start_probe(member));
                 Err(AttemptError::Transport(error))

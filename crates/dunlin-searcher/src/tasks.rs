@@ -57,7 +57,7 @@ pub struct TaskDescription {
     pub cpu_time: Duration,
 }
 
-declare_rpc!(340, TasksRequest => Reply<Vec<TaskDescription>>);
+declare_rpc!(340, TasksRequest => Reply<Vec<TaskDescription>>, policy = Retained);
 
 struct TaskRegistration<'a> {
     node: &'a SearcherNode,

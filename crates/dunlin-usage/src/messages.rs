@@ -113,4 +113,4 @@ pub struct Usage {
     pub today: UsageCounters,
 }
 
-declare_rpc!(412, UsageRequest => Vec<Usage>);
+declare_rpc!(412, UsageRequest => Vec<Usage>, policy = Retained);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dunlin_core::{MemoryReservation, Result, format_error};
+use dunlin_core::{MemoryReservation, Result, format_error, run_in_own_scope};
 use dunlin_dsl::json::{Json, JsonWriter, Node, ObjectReader};
 use dunlin_dsl::{Parameters, SourceFilter, check_response_size, find_parameter, split_list};
 use dunlin_protocol::GetOptions;
@@ -237,7 +237,7 @@ pub(crate) async fn serve_multi_get(request: &Request<'_>) -> Result<Reply> {
     while let Some(candidates) = remaining_documents.as_slice().chunks(batch_size).next() {
         let max_batch_bytes = request.compute_buffer_limit().min(MAX_BATCH_BYTES);
         let fetch_batch = async {
-            let results = fetch_documents(request, candidates, max_batch_bytes).await?;
+            let results = run_in_own_scope(fetch_documents(request, candidates, max_batch_bytes)).await?;
             // A client would take an entry with such an error for a missing document.
             let mut errors = results.iter().filter_map(|result| result.as_ref().err());
             errors.find(|error| error.kind.is_transient()).cloned().map_or(Ok(()), Err)?;

@@ -153,7 +153,7 @@ impl Request<'_> {
         }
         let spare_call = self.session.is_from_cookie().then(|| Box::new(call.clone()));
         let mut requirement = call.options.session.clone();
-        let mut result = client.search(call).await;
+        let mut result = dunlin_core::run_in_own_scope(client.search(call)).await;
         if let Some(mut call) = spare_call {
             let is_foreign = match &result {
                 Ok(response) => response

@@ -7,11 +7,11 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use dunlin_core::codec::decode_message;
 use dunlin_core::{
-    CpuPriority, Environment, Error, HashMap, HashSet, MonotonicTime, Result, TaskGuard, format_error,
+    CpuPriority, Environment, Error, HashMap, HashSet, MemoryReservation, MonotonicTime, Result, TaskGuard,
+    format_error, get_request_identity, retain_memory,
 };
-use dunlin_protocol::Rpc;
+use dunlin_protocol::{MessagePolicy, Rpc};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
@@ -22,9 +22,12 @@ use super::changes::Attempt;
 use super::connection::{ConnectionState, MAX_QUEUED_BYTES, run_connection};
 use super::frame::{FrameKind, Header, Message};
 use super::handshake::{HANDSHAKE_TIMEOUT, run_client_handshake};
+use super::message_memory::{
+    MAX_UNCHARGED_BYTES, MessageBudget, admit_bytes, decode_measured_message, is_refusable,
+};
 use super::metrics::{MethodCounters, RpcMetrics};
-use super::peer_clock::PeerClock;
-use super::server::Handlers;
+use super::peer_clock::{EncodedTime, PeerClock};
+use super::server::{CallContext, Handlers};
 use super::{Address, ByteStream, Transport};
 
 /// Allows one retransmitted SYN. After a partition, a new attempt starts within this time.
@@ -57,6 +60,7 @@ struct ClientState {
     failed_addresses: Mutex<HashSet<Address>>,
     connection_count: Gauge,
     metrics: Arc<RpcMetrics>,
+    message_budget: MessageBudget,
     _sweep_task: TaskGuard,
 }
 
@@ -70,15 +74,22 @@ struct Connection {
 struct OutboundCalls {
     phase: Phase,
     last_call_id: u32,
-    pending: HashMap<u32, oneshot::Sender<Reply>>,
+    pending: HashMap<u32, PendingCall>,
     /// Whether a request was queued since the last read. It outlasts calls whose timeout is below a sweep.
     expects_input: bool,
     silent_sweep_count: u32,
     idle_sweep_count: u32,
 }
 
+struct PendingCall {
+    sender: oneshot::Sender<Reply>,
+    /// For the response, if it may be refused.
+    memory: Option<MemoryReservation>,
+}
+
 enum Reply {
-    Response(Vec<u8>),
+    Response(Vec<u8>, Option<MemoryReservation>),
+    Refused(Error),
     Expired,
 }
 
@@ -98,6 +109,7 @@ impl RpcClient {
         local_handlers: Arc<Handlers>,
         cluster_secret: Arc<str>,
         metrics: Arc<RpcMetrics>,
+        message_budget: MessageBudget,
     ) -> Self {
         let help = "Internal connections that this node has opened";
         Self(Arc::new_cyclic(|client| ClientState {
@@ -110,6 +122,7 @@ impl RpcClient {
             failed_addresses: Mutex::default(),
             connection_count: environment.register_metric("rpc_outbound_connections", help, Gauge::default()),
             metrics,
+            message_budget,
             _sweep_task: environment
                 .spawn_guarded_task(sweep_connections(environment.clone(), client.clone())),
         }))
@@ -137,21 +150,31 @@ impl RpcClient {
         let attempt = self.begin_attempt::<R>(start_timeout);
         let (deadline, mut is_sent) = (attempt.deadline, false);
         let call = async {
+            let (identity, budget) = (get_request_identity(), &self.0.message_budget);
+            let create_memory = || is_refusable::<R>().then(|| budget.create_reservation());
             if *address == self.0.local_address {
                 is_sent = true;
                 let response = self.0.local_handlers.start_call(
                     R::METHOD,
                     Message::encode(request)?.get_body(),
-                    deadline,
+                    CallContext { deadline, identity, overdraft: None },
                 );
-                return decode_message(response.await.get_body())?;
+                let (result, byte_count) = decode_measured_message(response.await.get_body());
+                return charge_response::<R>(result?, byte_count, create_memory());
             }
             let counters = self.0.metrics.register_method::<R>();
-            let response = loop {
-                let message = Message::encode_request(request)?;
-                match self.call_remote(address, R::METHOD, &counters, message, deadline, &mut is_sent).await?
+            let (response, memory) = loop {
+                let (content, memory) = (&(EncodedTime::default(), identity, request), create_memory());
+                let message = match memory {
+                    Some(_) => budget.encode_within_budget(content)?,
+                    None => Message::encode(content)?,
+                };
+                match self
+                    .call_remote(address, R::METHOD, &counters, (message, memory), deadline, &mut is_sent)
+                    .await?
                 {
-                    Reply::Response(body) => break body,
+                    Reply::Response(body, memory) => break (body, memory),
+                    Reply::Refused(error) => return Err(error),
                     // The reading of the peer's clock was old or delayed, and the reply has replaced it.
                     Reply::Expired if self.0.environment.get_monotonic_time() < deadline => is_sent = false,
                     Reply::Expired => {
@@ -162,11 +185,20 @@ impl RpcClient {
                     }
                 }
             };
-            if response.len() <= R::MAX_INLINE_RESPONSE_BYTES {
-                return decode_message(&response)?;
-            }
-            let decode = move || decode_message(&response)?;
-            Box::pin(self.0.environment.run_on_cpu_pool(CpuPriority::Foreground, decode)).await?
+            let is_inline = response.len() <= R::MAX_INLINE_RESPONSE_BYTES;
+            let decode = move || {
+                let (result, byte_count) = decode_measured_message(&response);
+                // The value may wait for its task.
+                memory.iter().filter(|_| !is_inline).for_each(|memory| memory.force_resize(byte_count));
+                (result, byte_count, memory)
+            };
+            let (result, byte_count, memory) = match is_inline {
+                true => decode(),
+                false => {
+                    Box::pin(self.0.environment.run_on_cpu_pool(CpuPriority::Foreground, decode)).await?
+                }
+            };
+            charge_response::<R>(result?, byte_count, memory)
         };
         let result = match self.0.environment.run_with_timeout(timeout, call).await {
             Some(result) => result,
@@ -245,7 +277,7 @@ impl RpcClient {
         address: &Address,
         method: u16,
         counters: &MethodCounters,
-        mut request: Message,
+        (mut request, mut memory): (Message, Option<MemoryReservation>),
         deadline: MonotonicTime,
         is_sent: &mut bool,
     ) -> Result<Reply> {
@@ -270,7 +302,7 @@ impl RpcClient {
                     Phase::Established => {
                         let call_id = calls.last_call_id.wrapping_add(1);
                         (calls.last_call_id, calls.expects_input) = (call_id, true);
-                        calls.pending.insert(call_id, sender);
+                        calls.pending.insert(call_id, PendingCall { sender, memory: memory.take() });
                         request.set_deadline(peer_clock.translate_deadline(deadline));
                         counters.calls.inc();
                         counters.record_sent_message(request.get_body());
@@ -284,7 +316,7 @@ impl RpcClient {
         *is_sent = true;
         let mut guard = CancelGuard { connection: &connection, call_id: Some(call_id) };
         let response = receiver.await;
-        if let Ok(Reply::Response(body)) = &response {
+        if let Ok(Reply::Response(body, _)) = &response {
             counters.record_received_message(body);
         }
         guard.call_id = None;
@@ -326,6 +358,22 @@ impl ClientState {
             addresses.insert(address.clone());
         }
     }
+}
+
+/// `byte_count` is the decoded size of `response`.
+fn charge_response<R: Rpc>(
+    response: Result<R::Response>,
+    byte_count: usize,
+    memory: Option<MemoryReservation>,
+) -> Result<R::Response> {
+    if let Some(memory) = memory
+        && R::MESSAGE_POLICY == MessagePolicy::Retained
+        && byte_count > MAX_UNCHARGED_BYTES
+    {
+        admit_bytes(&memory, byte_count)?;
+        retain_memory(memory);
+    }
+    response
 }
 
 fn create_timeout_error(address: &Address, timeout: Duration) -> Error {
@@ -370,21 +418,33 @@ impl Connection {
             stream,
             &self.state,
             false,
-            |_, _| true,
+            |call_id, length| self.admit_large_response(call_id, length),
             |header, body| {
                 let calls = &mut self.state.lock().calls;
                 calls.expects_input = false;
-                let reply = match header.kind {
-                    FrameKind::Response => Reply::Response(body.into_owned()),
-                    FrameKind::Expired => Reply::Expired,
-                    _ => return,
-                };
-                if let Some(sender) = calls.pending.remove(&header.call_id) {
-                    let _ = sender.send(reply);
+                if matches!(header.kind, FrameKind::Response | FrameKind::Expired)
+                    && let Some(PendingCall { sender, memory }) = calls.pending.remove(&header.call_id)
+                {
+                    let _ = sender.send(match header.kind {
+                        FrameKind::Response => Reply::Response(body.into_owned(), memory),
+                        _ => Reply::Expired,
+                    });
                 }
             },
         );
         self.close(error.await.to_string());
+    }
+
+    /// Returns whether the arriving response to `call_id` is kept. A refused one is cancelled.
+    fn admit_large_response(&self, call_id: u32, length: usize) -> bool {
+        let ConnectionState { outbox, calls, .. } = &mut *self.state.lock();
+        let Some(call) = calls.pending.get(&call_id) else { return false };
+        let Some(Err(error)) = call.memory.as_ref().map(|memory| admit_bytes(memory, length)) else {
+            return true;
+        };
+        outbox.send_message(Header::new(FrameKind::Cancel, call_id), Message::create_empty());
+        let _ = calls.pending.remove(&call_id).map(|call| call.sender.send(Reply::Refused(error)));
+        false
     }
 
     fn close(&self, cause: String) {
@@ -454,7 +514,7 @@ impl Drop for CancelGuard<'_> {
         let Some(call_id) = self.call_id else { return };
         let ConnectionState { outbox, calls, .. } = &mut *self.connection.state.lock();
         if calls.pending.remove(&call_id).is_some() {
-            outbox.frames.remove_large_request(call_id);
+            outbox.frames.remove_large_message(call_id);
             outbox.send_message(Header::new(FrameKind::Cancel, call_id), Message::create_empty());
         }
     }

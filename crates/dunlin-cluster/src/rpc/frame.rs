@@ -8,9 +8,10 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
-use dunlin_core::codec::append_message;
-use dunlin_core::{MonotonicTime, Result, Timestamp, format_error};
+use dunlin_core::codec::append_limited_message;
+use dunlin_core::{MemoryReservation, MonotonicTime, Result, Timestamp, format_error};
 use serde::Serialize;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::peer_clock::{EncodedTime, encode_time};
 
@@ -21,7 +22,7 @@ pub(super) const HEADER_BYTES: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FrameKind {
-    /// Its body starts with its deadline on the server's monotonic clock.
+    /// Its body starts with its deadline on the server's monotonic clock, and the identity of the client's request.
     Request,
     Response,
     /// The caller no longer waits. Also discards the call's partly received request.
@@ -71,37 +72,63 @@ impl Header {
 }
 
 /// An encoded body behind space for its header, so that a small message is queued without a copy.
-pub(super) struct Message(Vec<u8>);
+pub(super) struct Message(Vec<u8>, Option<Box<MessageCharge>>);
+
+type MessageCharge = (MemoryReservation, Option<OwnedSemaphorePermit>);
+
+/// Keeps its charges until the last of its bytes is dropped.
+struct ChargedBytes<C> {
+    bytes: Vec<u8>,
+    _charges: C,
+}
+
+impl<C> AsRef<[u8]> for ChargedBytes<C> {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
 
 impl Message {
     pub fn encode<T: Serialize>(value: &T) -> Result<Self> {
+        Self::encode_with_limit(value, &mut |_| Ok(()))
+    }
+
+    /// See [`append_limited_message`].
+    pub fn encode_with_limit<T: Serialize>(
+        value: &T,
+        check_length: &mut dyn FnMut(usize) -> Result<()>,
+    ) -> Result<Self> {
         let mut buffer = Vec::with_capacity(256);
         buffer.resize(HEADER_BYTES, 0);
-        let message = Self(append_message(value, buffer)?);
-        match message.get_body().len() {
-            ..=MAX_MESSAGE_BYTES => Ok(message),
+        let check_limit = |length: usize| match length - HEADER_BYTES {
+            ..=MAX_MESSAGE_BYTES => Ok(()),
             length => Err(format_error!(
                 LimitExceeded,
-                "an internal message of {length} bytes exceeds the limit of {MAX_MESSAGE_BYTES}"
+                "an internal message of at least {length} bytes exceeds the limit of {MAX_MESSAGE_BYTES}"
             )),
-        }
+        };
+        let bytes = append_limited_message(value, buffer, &mut |length| {
+            check_limit(length).and_then(|()| check_length(length))
+        })?;
+        check_limit(bytes.len()).map(|()| Self(bytes, None))
     }
 
-    /// Leaves space for `set_deadline`.
-    pub fn encode_request<T: Serialize>(request: &T) -> Result<Self> {
-        Self::encode(&(EncodedTime::default(), request))
+    /// Both are released once the message has been written or discarded.
+    pub fn with_memory(self, memory: MemoryReservation, permit: Option<OwnedSemaphorePermit>) -> Self {
+        Self(self.0, Some(Box::new((memory, permit))))
     }
 
+    /// The encoded value must start with an `EncodedTime`.
     pub fn set_deadline(&mut self, deadline: MonotonicTime) {
         self.0[HEADER_BYTES..][..size_of::<EncodedTime>()].copy_from_slice(&encode_time(deadline));
     }
 
     pub fn from_time(time: MonotonicTime) -> Self {
-        Self([&[0; HEADER_BYTES][..], &encode_time(time)].concat())
+        Self([&[0; HEADER_BYTES][..], &encode_time(time)].concat(), None)
     }
 
     pub fn create_empty() -> Self {
-        Self(vec![0; HEADER_BYTES])
+        Self(vec![0; HEADER_BYTES], None)
     }
 
     pub fn get_body(&self) -> &[u8] {
@@ -126,6 +153,7 @@ pub(super) fn prepend_clock_frame(
 #[derive(Default)]
 pub(super) struct FrameQueue {
     small_frames: Vec<u8>,
+    small_charges: Vec<MessageCharge>,
     /// Each with the part of its body that is still unsent.
     large_messages: VecDeque<(Header, Bytes)>,
     large_byte_count: usize,
@@ -136,13 +164,15 @@ impl FrameQueue {
         self.small_frames.len() + self.large_byte_count
     }
 
-    pub fn push_message(&mut self, header: Header, Message(mut bytes): Message) {
+    pub fn push_message(&mut self, header: Header, Message(mut bytes, charge): Message) {
         let length = bytes.len() - HEADER_BYTES;
         if length > FRAGMENT_BYTES {
             self.large_byte_count += length;
-            self.large_messages.push_back((header, Bytes::from(bytes).split_off(HEADER_BYTES)));
+            let mut bytes = Bytes::from_owner(ChargedBytes { bytes, _charges: charge });
+            self.large_messages.push_back((header, bytes.split_off(HEADER_BYTES)));
             return;
         }
+        self.small_charges.extend(charge.map(|charge| *charge));
         bytes[..HEADER_BYTES].copy_from_slice(&header.encode(length));
         if self.small_frames.is_empty() {
             self.small_frames = bytes;
@@ -151,11 +181,11 @@ impl FrameQueue {
         }
     }
 
-    /// Drops what is unsent of a large request. A `Cancel` frame must follow.
-    pub fn remove_large_request(&mut self, call_id: u32) {
-        if let Some(index) = self.large_messages.iter().position(|(header, _)| header.call_id == call_id) {
-            self.large_byte_count -= self.large_messages.remove(index).map_or(0, |(_, body)| body.len());
-        }
+    /// Drops what is unsent of a large message, and returns whether there was one. A `Cancel` frame must then follow.
+    pub fn remove_large_message(&mut self, call_id: u32) -> bool {
+        let index = self.large_messages.iter().position(|(header, _)| header.call_id == call_id);
+        let message = index.and_then(|index| self.large_messages.remove(index));
+        message.map(|(_, body)| self.large_byte_count -= body.len()).is_some()
     }
 
     pub fn take_batch(&mut self) -> WriteBatch {
@@ -173,7 +203,11 @@ impl FrameQueue {
                 self.large_messages.pop_front();
             }
         }
-        Bytes::from(frames).chain(fragment)
+        let frames = match std::mem::take(&mut self.small_charges) {
+            charges if charges.is_empty() => Bytes::from(frames),
+            charges => Bytes::from_owner(ChargedBytes { bytes: frames, _charges: charges }),
+        };
+        frames.chain(fragment)
     }
 }
 
@@ -296,7 +330,7 @@ mod tests {
     use super::*;
 
     fn create_message(length: usize, fill: u8) -> Message {
-        Message([vec![0; HEADER_BYTES], vec![fill; length]].concat())
+        Message([vec![0; HEADER_BYTES], vec![fill; length]].concat(), None)
     }
 
     fn write_batch(queue: &mut FrameQueue, wire: &mut Vec<u8>) {
@@ -310,7 +344,7 @@ mod tests {
         queue.push_message(Header::new(FrameKind::Request, 2), create_message(2 * FRAGMENT_BYTES, 2));
         write_batch(&mut queue, &mut wire);
         queue.push_message(Header::new(FrameKind::Request, 3), create_message(5, 3));
-        queue.remove_large_request(1);
+        assert!(queue.remove_large_message(1));
         queue.push_message(Header::new(FrameKind::Cancel, 1), Message::create_empty());
         while queue.get_byte_count() > 0 {
             write_batch(&mut queue, &mut wire);

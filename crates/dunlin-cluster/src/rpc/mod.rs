@@ -7,6 +7,7 @@ mod frame;
 mod handshake;
 mod large_requests;
 mod memory;
+mod message_memory;
 mod metrics;
 mod peer_clock;
 mod read_ahead;
@@ -22,6 +23,7 @@ pub use frame::MAX_MESSAGE_BYTES;
 #[doc(hidden)]
 pub use frame::parse_frames;
 pub use memory::{MemoryNetwork, MemoryTransport};
+pub use message_memory::is_message_refusal;
 pub use read_ahead::ReadAheadStream;
 pub use server::{RpcConfig, RpcServer};
 pub use tls::{TlsTransport, derive_key};

@@ -10,22 +10,25 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use dunlin_core::codec::decode_message;
+use dunlin_core::codec::decode_prefix;
 use dunlin_core::{
-    Environment, Error, HashMap, MemoryReservation, MonotonicTime, NodeId, Result, TaskGuard, format_error,
+    Environment, Error, HashMap, MemoryReservation, MonotonicTime, NodeId, RequestIdentity, Result,
+    TaskGuard, call_with_identity, format_error, run_in_own_scope, run_with_identity,
 };
 use dunlin_protocol::Rpc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::gauge::Gauge;
+use tokio::sync::Semaphore;
 
 use super::connection::{ConnectionState, run_connection};
 use super::frame::{FrameKind, Header, Message};
 use super::handshake::{HANDSHAKE_TIMEOUT, run_server_handshake};
 use super::large_requests::{ArrivingRequest, LargeRequests};
+use super::message_memory::MessageBudget;
 use super::metrics::RpcMetrics;
-use super::peer_clock::decode_time;
+use super::peer_clock::{EncodedTime, decode_time};
 use super::{Address, ByteStream, Listener, RpcClient, Transport};
 
 const MAX_CONNECTION_COUNT: usize = 32_768;
@@ -54,7 +57,14 @@ impl RpcConfig {
     }
 }
 
-type Handler = Arc<dyn Fn(&[u8], MonotonicTime) -> BoxFuture<'static, Message> + Send + Sync>;
+pub(super) struct CallContext {
+    pub deadline: MonotonicTime,
+    pub identity: Option<RequestIdentity>,
+    /// See [`MessageBudget::encode_response`]. A call of this node itself has none.
+    pub overdraft: Option<Arc<Semaphore>>,
+}
+
+type Handler = Arc<dyn Fn(&[u8], CallContext) -> BoxFuture<'static, Message> + Send + Sync>;
 
 type LocalHandler<R> =
     Box<dyn Fn(R, MonotonicTime) -> BoxFuture<'static, Result<<R as Rpc>::Response>> + Send + Sync>;
@@ -84,11 +94,11 @@ impl Handlers {
         &self,
         method: u16,
         request: &[u8],
-        deadline: MonotonicTime,
+        context: CallContext,
     ) -> BoxFuture<'static, Message> {
         let handler = self.0.read().get(&method).map(|(handler, _)| handler.clone());
         match handler {
-            Some(handler) => handler(request, deadline),
+            Some(handler) => handler(request, context),
             None => std::future::ready(encode_error(create_method_error(method))).boxed(),
         }
     }
@@ -121,6 +131,7 @@ struct ServerState {
     /// The accept loop under key 0, and the connections. `None` once stopped.
     tasks: Mutex<Option<HashMap<u64, TaskGuard>>>,
     large_requests: LargeRequests,
+    message_budget: MessageBudget,
     connection_count: Gauge,
     metrics: Arc<RpcMetrics>,
 }
@@ -144,6 +155,7 @@ impl RpcServer {
             node_id: config.node_id.unwrap_or_default(),
             tasks: Mutex::new(Some(HashMap::default())),
             large_requests: LargeRequests::new(environment),
+            message_budget: MessageBudget::new(environment),
             connection_count: environment.register_metric("rpc_inbound_connections", help, Gauge::default()),
             metrics: Arc::new(RpcMetrics::new(environment)),
         });
@@ -156,6 +168,7 @@ impl RpcServer {
             state.handlers.clone(),
             state.cluster_secret.clone(),
             state.metrics.clone(),
+            state.message_budget.clone(),
         );
         Ok(Self(Arc::new(ServerHandle { client, state })))
     }
@@ -186,16 +199,21 @@ impl RpcServer {
         let handle_value: LocalHandler<R> = Box::new(move |request, deadline| {
             let handler = local_handler.clone();
             let call = AssertUnwindSafe(async move { handler(request, deadline).await }).catch_unwind();
-            call.map(move |result| result.unwrap_or_else(|_| Err(create_panic_error()))).boxed()
+            let call = call.map(move |result| result.unwrap_or_else(|_| Err(create_panic_error())));
+            run_in_own_scope(call).boxed()
         });
-        let handle_bytes = move |bytes: &[u8], deadline| {
-            let (handler, request) = (handler.clone(), decode_message::<R>(bytes));
-            let call = AssertUnwindSafe(async move { handler(request?, deadline).await }).catch_unwind();
-            call.map(move |result| match result {
-                Ok(result) => Message::encode(&result).unwrap_or_else(encode_error),
-                Err(_) => encode_error(create_panic_error()),
-            })
-            .boxed()
+        let budget = self.0.state.message_budget.clone();
+        let handle_bytes = move |bytes: &[u8], CallContext { deadline, identity, overdraft }| {
+            let (handler, budget) = (handler.clone(), budget.clone());
+            let request = call_with_identity(identity, || budget.decode_request::<R>(bytes));
+            let call = async move {
+                let (request, _request_memory) = request?;
+                budget.encode_response::<R>(handler(request, deadline).await, overdraft).await
+            };
+            let call = AssertUnwindSafe(call).catch_unwind().map(move |result| {
+                result.unwrap_or_else(|_| Err(create_panic_error())).unwrap_or_else(encode_error)
+            });
+            run_with_identity(identity, call).boxed()
         };
         let _previous_handlers = self
             .0
@@ -289,12 +307,19 @@ impl ServerState {
         let admit_request =
             |call_id, length| arriving_request.lock().admit_request(&self.large_requests, call_id, length);
         let take_memory = |header: Header| arriving_request.lock().take_memory(header.call_id);
+        let overdraft = Arc::new(Semaphore::new(1));
         let io =
             run_connection(&self.environment, stream, connection, true, admit_request, |header, body| {
                 match header.kind {
-                    FrameKind::Request => self.handle_request(connection, header, &body, take_memory(header)),
+                    FrameKind::Request => {
+                        self.handle_request(connection, header, &body, take_memory(header), &overdraft)
+                    }
                     FrameKind::Cancel => {
-                        drop((take_memory(header), connection.lock().calls.remove(&header.call_id)))
+                        let mut state = connection.lock();
+                        if state.outbox.frames.remove_large_message(header.call_id) {
+                            state.outbox.send_message(header, Message::create_empty());
+                        }
+                        drop((take_memory(header), state.calls.remove(&header.call_id)))
                     }
                     FrameKind::Ping => connection
                         .lock()
@@ -319,6 +344,7 @@ impl ServerState {
         header: Header,
         request: &[u8],
         memory: Result<Option<MemoryReservation>>,
+        overdraft: &Arc<Semaphore>,
     ) {
         let response_header = Header::new(FrameKind::Response, header.call_id);
         let memory = match memory {
@@ -335,15 +361,20 @@ impl ServerState {
         let counters = self.metrics.find_counters(header.method);
         counters.iter().for_each(|counters| counters.record_received_message(request));
         let now = self.environment.get_monotonic_time();
-        let parts = request.split_first_chunk().map(|(deadline, request)| (decode_time(*deadline), request));
-        let Some((deadline, request)) = parts.filter(|(deadline, _)| now < *deadline) else {
+        let parts = decode_prefix::<(EncodedTime, _)>(request).ok().map(|((deadline, identity), request)| {
+            (
+                CallContext { deadline: decode_time(deadline), identity, overdraft: Some(overdraft.clone()) },
+                request,
+            )
+        });
+        let Some((context, request)) = parts.filter(|(context, _)| now < context.deadline) else {
             let header = Header::new(FrameKind::Expired, header.call_id);
             return connection.lock().outbox.send_message(header, Message::from_time(now));
         };
         let record_response = move |response: &Message| {
             counters.iter().for_each(|counters| counters.record_sent_message(response.get_body()));
         };
-        let mut call = self.handlers.start_call(header.method, request, deadline).inspect(record_response);
+        let mut call = self.handlers.start_call(header.method, request, context).inspect(record_response);
         if let Poll::Ready(response) = call.poll_unpin(&mut Context::from_waker(Waker::noop())) {
             return connection.lock().outbox.send_message(response_header, response);
         }

@@ -2,8 +2,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{Environment, ErrorKind, format_error};
-use dunlin_protocol::declare_rpc;
+use dunlin_core::{Environment, ErrorKind, RequestIdentity, format_error, run_with_identity};
+use dunlin_protocol::{Rpc, declare_rpc};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
@@ -227,8 +228,8 @@ async fn counts_remote_calls_and_bytes_by_method_on_both_sides() {
     for client in [caller.get_client(), server.get_client()] {
         client.call(server.get_address(), &TestRequest::Fail, TIMEOUT).await.unwrap();
     }
-    // Each message has a 12-byte header and a variant tag. The request also has an 8-byte deadline, and the response a length.
-    for (environment, expected_values) in environments.iter().zip([[1, 21, 114], [0, 114, 21]]) {
+    // Each message has a 12-byte header and a variant tag. The request also has an 8-byte deadline and the tag of its identity, and the response a length.
+    for (environment, expected_values) in environments.iter().zip([[1, 22, 114], [0, 114, 22]]) {
         let text = environment.encode_metrics().unwrap();
         for (name, value) in ["calls", "sent_bytes", "received_bytes"].iter().zip(expected_values) {
             let expected_line = format!("dunlin_rpc_{name}_total{{method=\"TestRequest\"}} {value}\n");
@@ -258,4 +259,99 @@ async fn large_request_is_refused_while_others_fill_the_budget() {
     assert_eq!(results, [Ok(30), Ok(30), Err(ErrorKind::Overloaded), Ok(3)]);
     assert_eq!(send_mib(30, Duration::from_millis(500)).await, Err(ErrorKind::OutcomeUnknown));
     assert_eq!(send_mib(100, TIMEOUT).await, Ok(100));
+}
+
+/// Each asks for a response of this many MiB.
+#[derive(Serialize, Deserialize)]
+struct RequiredRead(usize);
+#[derive(Serialize, Deserialize)]
+struct RefusableRead(usize);
+#[derive(Serialize, Deserialize)]
+struct RetainedRead(usize);
+
+declare_rpc!(95, RequiredRead => CountedBytes);
+declare_rpc!(96, RefusableRead => CountedBytes, policy = Refusable);
+declare_rpc!(97, RetainedRead => CountedBytes, policy = Retained);
+
+/// Records the most responses that were encoded, and not yet decoded.
+struct CountedBytes(Bytes);
+
+thread_local! {
+    static COPY_COUNTS: std::cell::Cell<(usize, usize)> = const { std::cell::Cell::new((0, 0)) };
+}
+
+impl Serialize for CountedBytes {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let output = self.0.serialize(serializer)?;
+        COPY_COUNTS.with(|counts| counts.update(|(count, peak)| (count + 1, peak.max(count + 1))));
+        Ok(output)
+    }
+}
+
+impl<'a> Deserialize<'a> for CountedBytes {
+    fn deserialize<D: serde::Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        COPY_COUNTS.with(|counts| counts.update(|(count, peak)| (count - 1, peak)));
+        Bytes::deserialize(deserializer).map(Self)
+    }
+}
+
+/// Both nodes have 32 MiB for messages, of which one tenant may hold 24.
+async fn start_small_nodes() -> [RpcServer; 2] {
+    let network = MemoryNetwork::new();
+    let start_node = async |address| {
+        let environment = Environment::create_seeded(1).with_memory_budget(1 << 20);
+        let server = network.start_server(&environment, address).await.unwrap();
+        let respond = |mib: usize| std::future::ready(Ok(CountedBytes(vec![0; mib << 20].into())));
+        server.register_handler(move |RequiredRead(mib)| respond(mib));
+        server.register_handler(move |RefusableRead(mib)| respond(mib));
+        server.register_handler(move |RetainedRead(mib)| respond(mib));
+        server
+    };
+    [start_node("server:1").await, start_node("client:1").await]
+}
+
+/// Holds the response for a second, in a request of its own.
+async fn read_as_tenant<R: Rpc>(nodes: &[RpcServer; 2], tenant: u64, request: R) -> Result<(), ErrorKind> {
+    static REQUEST_COUNT: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+    let request_id = REQUEST_COUNT.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+    let read = async {
+        nodes[1]
+            .get_client()
+            .call(nodes[0].get_address(), &request, TIMEOUT)
+            .await
+            .map_err(|error| error.kind)?;
+        Environment::create_seeded(1).sleep(Duration::from_secs(1)).await;
+        Ok(())
+    };
+    run_with_identity(Some(RequestIdentity { tenant, request_id }), read).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_responses_count_against_their_tenant() {
+    let nodes = start_small_nodes().await;
+    let reads = [(1, 10), (1, 10), (1, 10), (1, 10), (2, 5)];
+    let results =
+        join_all(reads.map(|(tenant, mib)| read_as_tenant(&nodes, tenant, RefusableRead(mib)))).await;
+    assert_eq!(results, [Ok(()), Ok(()), Err(ErrorKind::Overloaded), Err(ErrorKind::Overloaded), Ok(())]);
+    assert_eq!(read_as_tenant(&nodes, 1, RefusableRead(60)).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn required_responses_wait_instead_of_being_copied() {
+    let nodes = start_small_nodes().await;
+    let results = join_all((0..10).map(|_| read_as_tenant(&nodes, 1, RequiredRead(10)))).await;
+    assert_eq!(results, [Ok(()); 10]);
+    // Two fit the share, one has the permit, and the caller has yet to decode one.
+    assert!(COPY_COUNTS.get().1 <= 4, "{:?}", COPY_COUNTS.get());
+}
+
+#[tokio::test(start_paused = true)]
+async fn retained_responses_count_until_their_request_ends() {
+    let nodes = start_small_nodes().await;
+    let read_after = async |milliseconds| {
+        Environment::create_seeded(1).sleep(Duration::from_millis(milliseconds)).await;
+        read_as_tenant(&nodes, 1, RetainedRead(10)).await
+    };
+    let results = join_all([0, 200, 400, 1_100].map(read_after)).await;
+    assert_eq!(results, [Ok(()), Ok(()), Err(ErrorKind::Overloaded), Ok(())]);
 }

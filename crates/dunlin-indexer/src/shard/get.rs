@@ -55,7 +55,7 @@ impl Shard {
         let documents: Vec<_> = documents.iter().map(|(uuid, id)| (*uuid, id.as_str())).collect();
         let reads = futures::future::try_join(self.read_intact_documents(&documents, options), confirmation);
         match self.node.environment.run_with_timeout(VIEW_TIMEOUT, reads).await {
-            Some(result) => Ok(result?.0),
+            Some(result) => Ok(result?.0.0),
             None => Err(format_error!(
                 Unavailable,
                 "the owner of shard {} cannot reach the object store",
@@ -64,23 +64,24 @@ impl Shard {
         }
     }
 
-    /// A damaged segment fails only the documents of its index.
+    /// A damaged segment fails only the documents of its index. The memory covers the response.
     async fn read_intact_documents(
         self: &Arc<Self>,
         documents: &[(IndexUuid, &str)],
         options: GetOptions,
-    ) -> Result<GetResponse> {
+    ) -> Result<(GetResponse, Arc<GetMemory>)> {
         let create_memory = || Arc::new(GetMemory::new(&self.node.environment, options));
         let has_several_indexes = || documents.windows(2).any(|pair| pair[0].0 != pair[1].0);
-        match self.read_durable_documents(documents, options, create_memory()).await {
+        let mut memory = create_memory();
+        match self.read_durable_documents(documents, options, memory.clone()).await {
             Err(error) if error.kind == ErrorKind::Corrupt && has_several_indexes() => {}
-            result => return result,
+            result => return Ok((result?, memory)),
         }
         let mut positions_by_index = BTreeMap::<IndexUuid, Vec<usize>>::new();
         for (position, (uuid, _)) in documents.iter().enumerate() {
             positions_by_index.entry(*uuid).or_default().push(position);
         }
-        let memory = create_memory();
+        memory = create_memory();
         let mut response =
             GetResponse { sequence: Default::default(), documents: vec![Ok(None); documents.len()] };
         for positions in positions_by_index.into_values() {
@@ -98,7 +99,7 @@ impl Shard {
                 .zip(results)
                 .for_each(|(position, result)| response.documents[position] = result);
         }
-        Ok(response)
+        Ok((response, memory))
     }
 
     async fn read_durable_documents(

@@ -57,7 +57,7 @@ pub(super) struct PollRequest {
     pub permissions: Option<Permissions>,
 }
 
-declare_rpc!(500, PollRequest => SearchState);
+declare_rpc!(500, PollRequest => SearchState, policy = Refusable);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct DeletionRequest {
