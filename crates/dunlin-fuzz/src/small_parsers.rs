@@ -38,6 +38,8 @@ pub fn check_hec(body: &[u8]) {
 
 /// No gRPC message or snappy block expands past its limit.
 pub fn check_framing(body: &[u8]) {
+    let scanned_bytes = fuzzing::scan_http2_frames(body, body.len() + 1);
+    assert_eq!(fuzzing::scan_http2_frames(body, 1 + body.len() % 13), scanned_bytes);
     for is_grpc in [false, true] {
         let message = fuzzing::decode_framed_body(Bytes::copy_from_slice(body), is_grpc, 2 * body.len());
         assert!(accept_client_error(message).flatten().is_none_or(|message| message.len() <= 2 * body.len()));

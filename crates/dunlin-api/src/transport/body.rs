@@ -12,13 +12,16 @@ use dunlin_core::{CpuPriority, Environment, Error, Result, format_error};
 use futures::future::OptionFuture;
 use http::HeaderMap;
 use http_body_util::BodyExt;
-use hyper::body::{Body, Incoming};
+use hyper::body::Body;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::body_gate::{BodyGate, GatePermit};
+use super::connection_memory::Charge;
 use super::connections::ConnectionPermit;
 use super::discard::RefusalLimiter;
+use super::incoming::IncomingBody;
 use super::protocol::Protocol;
+use super::server::Connection;
 
 /// Between these, the bodies get as much as the node's memory budget. The minimum holds the largest body and some others.
 const MIN_BUDGET_BYTES: usize = 128 << 20;
@@ -65,11 +68,12 @@ pub(crate) struct BodyReader {
 }
 
 /// Holds its share of the budget until it is dropped.
-#[derive(Default)]
 pub(crate) struct RequestBody<'a> {
     pub bytes: Bytes,
     /// Of the API key's budget and of the node's.
     permits: [Option<SemaphorePermit<'a>>; 2],
+    /// For the first `UNBUDGETED_BYTES`.
+    charge: Charge,
     gate_permit: Option<GatePermit<'a>>,
     /// The total over all frames, which `BUDGET_TIMEOUT` bounds.
     budget_wait: Duration,
@@ -94,10 +98,10 @@ impl BodyReader {
         &'a self,
         protocol: Protocol,
         headers: &HeaderMap,
-        incoming: &mut Incoming,
+        incoming: &mut IncomingBody,
         max_length: usize,
         key_budget: Option<&'a KeyBodyBudget>,
-        connection_permit: &ConnectionPermit,
+        connection: &Connection,
     ) -> Result<RequestBody<'a>> {
         let announced_length = incoming.size_hint().lower() as usize;
         if announced_length > max_length {
@@ -111,10 +115,16 @@ impl BodyReader {
             }
             Some(_) => announced_length,
         };
-        let mut body = RequestBody::default();
+        let mut body = RequestBody {
+            bytes: Bytes::new(),
+            permits: [None, None],
+            charge: connection.account.create_charge(),
+            gate_permit: None,
+            budget_wait: Duration::ZERO,
+        };
         if max_length == MAX_BODY_BYTES && expected_length > UNBUDGETED_BYTES {
             body.gate_permit =
-                Some(self.acquire_gate_permit(expected_length, key_budget, connection_permit).await?);
+                Some(self.acquire_gate_permit(expected_length, key_budget, &connection.permit).await?);
         }
         let start_time = self.environment.get_monotonic_time();
         let mut bytes = Vec::with_capacity(announced_length);
@@ -128,9 +138,7 @@ impl BodyReader {
                     bytes.len()
                 )
             })?;
-            let Some(frame) = frame else { break };
-            let frame =
-                frame.map_err(|error| format_error!(Parsing, "cannot read the request body: {error}"))?;
+            let Some(frame) = frame.transpose()? else { break };
             let Some(data) = frame.data_ref() else { continue };
             if bytes.len() + data.len() > max_length {
                 return Err(create_size_error("the request body", max_length));
@@ -213,6 +221,10 @@ impl BodyReader {
         body: &mut RequestBody<'a>,
         byte_count: usize,
     ) -> Result<()> {
+        // The gate has admitted a long body, which must not be refused for the bodies that wait behind it.
+        if body.gate_permit.is_none() {
+            body.charge.grow_to(byte_count.min(UNBUDGETED_BYTES))?;
+        }
         let budgets = [key_budget.map(|budget| &budget.bytes), Some(&self.budget)];
         for ((budget, held), owner) in budgets.into_iter().zip(&mut body.permits).zip(["API key", "node"]) {
             let held_count = UNBUDGETED_BYTES + held.as_ref().map_or(0, SemaphorePermit::num_permits);
@@ -250,6 +262,11 @@ fn decompress_snappy(compressed: &[u8], max_length: usize) -> Result<Option<Vec<
     }
 }
 
+/// RFC 1950. A raw stream would start with these bits only in a stored block with padding that encoders do not write.
+fn has_zlib_header(bytes: &[u8]) -> bool {
+    bytes.first_chunk().is_some_and(|&header| header[0] & 0x0f == 8 && u16::from_be_bytes(header) % 31 == 0)
+}
+
 /// Returns `None` if the result has over `max_length` bytes.
 pub(crate) fn decompress_body(
     encoding: &str,
@@ -268,7 +285,11 @@ pub(crate) fn decompress_body(
     let mut remaining = compressed;
     let decoder: Box<dyn Read> = match encoding {
         "gzip" | "x-gzip" => Box::new(flate2::bufread::MultiGzDecoder::new(&mut remaining)),
-        "deflate" => Box::new(flate2::bufread::ZlibDecoder::new(&mut remaining)),
+        "deflate" if has_zlib_header(compressed) => {
+            Box::new(flate2::bufread::ZlibDecoder::new(&mut remaining))
+        }
+        // Loki's senders omit the zlib framing.
+        "deflate" => Box::new(flate2::bufread::DeflateDecoder::new(&mut remaining)),
         "zstd" => Box::new(zstd::Decoder::with_buffer(&mut remaining).map_err(create_error)?),
         _ => {
             return Err(format_error!(
@@ -287,4 +308,26 @@ pub(crate) fn decompress_body(
         ));
     }
     Ok((bytes.len() <= max_length).then_some(bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use flate2::Compression;
+    use flate2::read::{DeflateEncoder, ZlibEncoder};
+
+    use super::*;
+
+    #[test]
+    fn deflate_is_read_with_and_without_zlib_framing() {
+        let text = &br#"{"streams":[]}"#[..];
+        for level in [Compression::none(), Compression::best()] {
+            let encoders: [Box<dyn Read>; 2] =
+                [Box::new(ZlibEncoder::new(text, level)), Box::new(DeflateEncoder::new(text, level))];
+            for mut encoder in encoders {
+                let mut compressed = Vec::new();
+                encoder.read_to_end(&mut compressed).unwrap();
+                assert_eq!(decompress_body("deflate", &compressed, 100), Ok(Some(text.to_vec())));
+            }
+        }
+    }
 }

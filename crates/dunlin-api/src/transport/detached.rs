@@ -34,7 +34,12 @@ impl DetachedRequest {
         let Request { api, head, privileges, stale_preference, write_policy, start_time, .. } = *request;
         Ok(Self {
             api: api.weak_self.upgrade().ok_or_else(|| format_error!(Unavailable, "the node is stopping"))?,
-            connection: Connection::new(ConnectionTable::new(1).add_connection().0, start_time, false),
+            connection: Connection::new(
+                ConnectionTable::new(1).add_connection().0,
+                request.connection.account.clone(),
+                start_time,
+                false,
+            ),
             head: head.clone(),
             parameters: request.parameters.to_vec(),
             body: request.body.clone(),

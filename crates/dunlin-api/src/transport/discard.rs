@@ -4,11 +4,13 @@ use std::io;
 use std::time::Duration;
 
 use http_body_util::BodyExt;
-use hyper::body::{Body, Incoming};
+use hyper::body::Body;
 use rustix::net::{RecvFlags, recv};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
+
+use super::incoming::IncomingBody;
 
 /// Reading more costs more CPU than a new connection does.
 const MAX_READ_BYTES: usize = 128 << 10;
@@ -38,7 +40,7 @@ impl RefusalLimiter {
 }
 
 /// Returns false if the body is too long or too slow. Its connection must then be drained and closed.
-pub(super) async fn discard_short_body(incoming: &mut Incoming) -> bool {
+pub(super) async fn discard_short_body(incoming: &mut IncomingBody) -> bool {
     let discard = async {
         let mut byte_count = 0;
         while byte_count + incoming.size_hint().lower() as usize <= MAX_READ_BYTES {

@@ -11,12 +11,14 @@ use dunlin_dsl::{find_parameter, read_flag};
 use http::header::WWW_AUTHENTICATE;
 use http::request::Parts;
 use http::{Method, StatusCode};
-use hyper::body::{Body, Incoming};
+use hyper::body::Body;
 
 use super::body::EXPECTED_CHUNKED_BYTES;
 use super::compression::{ContentEncoding, MIN_COMPRESSED_BYTES};
+use super::connection_memory::FREE_BYTES;
 use super::discard::discard_short_body;
 use super::filter_path::PathFilter;
+use super::incoming::IncomingBody;
 use super::protocol::Protocol;
 use super::request::{Request, check_parameters};
 use super::response::Reply;
@@ -42,12 +44,14 @@ const MAX_UNREFUSED_RESPONSE_BYTES: usize = 256 << 10;
 const MAX_EMPTY_BODY_BYTES: usize = 1 << 10;
 /// Four times Elasticsearch's limit.
 const MAX_URL_BYTES: usize = 16 << 10;
+/// Two strings, their allocations and the spare capacity of their list.
+const BYTES_PER_PARAMETER: usize = 128;
 
 impl Api {
     /// An error closes the connection without a response.
     pub(super) async fn serve_request(
         &self,
-        request: http::Request<Incoming>,
+        request: http::Request<IncomingBody>,
         connection: &Connection,
     ) -> Result<http::Response<Bytes>> {
         let (mut head, mut body) = request.into_parts();
@@ -95,7 +99,16 @@ impl Api {
             || connection.permit.is_in_reserve()
             || connection.permit.is_evicted()
             || Instant::now() >= connection.expiry_time;
-        reply.into_response(closes_connection)
+        // Errors, and the responses of public endpoints.
+        let is_unreserved = reply.memory.is_none() && reply.body.len() > FREE_BYTES;
+        reply.into_response(closes_connection).map(|body| match is_unreserved {
+            true => {
+                let mut charge = connection.account.create_charge();
+                charge.force_resize(body.len());
+                charge.attach_to(body)
+            }
+            false => body,
+        })
     }
 
     /// Counts a refusal, and formats `error` for the endpoint's protocol. An error closes the connection.
@@ -119,7 +132,7 @@ impl Api {
         &self,
         head: &Parts,
         write_policy: WritePolicy,
-        incoming: &mut Incoming,
+        incoming: &mut IncomingBody,
         connection: &Connection,
     ) -> Result<Reply> {
         let start_time = Instant::now();
@@ -133,6 +146,8 @@ impl Api {
         };
         check_origin(&self.config, head, endpoint.access)?;
         let query = head.uri.query().unwrap_or_default().as_bytes();
+        let mut url_charge = connection.account.create_charge();
+        url_charge.grow_to(query.len() + memchr::memchr_iter(b'&', query).count() * BYTES_PER_PARAMETER)?;
         let parameters: Vec<_> = url::form_urlencoded::parse(query).into_owned().collect();
         let stale_preference = StalePreference::read_from(endpoint, &head.headers, &parameters);
         let principal = match endpoint.access {
@@ -148,6 +163,7 @@ impl Api {
         principal.check_access(endpoint.access)?;
         if !matches!(endpoint.access, Access::Public) && head.uri.path() != HEALTH_PATH {
             connection.permit.assign_tenant(principal.get_tenant())?;
+            connection.account.assign_tenant(principal.get_tenant())?;
         }
         // The client may disconnect right after the end of the body, before that is read here.
         let is_administration =
@@ -194,7 +210,7 @@ impl Api {
             let (budget, protocol) = (principal.get_body_budget(), Protocol::from_endpoint(endpoint));
             let body = self
                 .body_reader
-                .read_body(protocol, &head.headers, incoming, max_body_bytes, budget, &connection.permit)
+                .read_body(protocol, &head.headers, incoming, max_body_bytes, budget, connection)
                 .await?;
             if is_query && length.is_none() {
                 principal.admit_query_body(Some(body.bytes.len() as u64)).await?;
@@ -236,7 +252,8 @@ impl Api {
             write_policy,
             start_time,
         };
-        let result = request.run_as_request(run_handler(endpoint.handler, &request)).await;
+        let handler = dunlin_cluster::run_request(&self.environment, run_handler(endpoint.handler, &request));
+        let result = request.run_as_request(handler).await;
         record_outcome(result.as_ref().err());
         // A read may have waited, and seen later writes. A change that was applied must report that.
         let result = match result {

@@ -3,8 +3,9 @@
 //! Invariants:
 //! - It carries only OTLP's gRPC call, so it has no reads whose order a connection would have to keep.
 //! - Each call in progress has a `Connection` of its own, so every limit on connections also bounds calls.
+//! - After each poll of the socket, the headers and bytes that h2 has decoded are charged to its account, or dropped.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
@@ -21,15 +22,23 @@ use hyper::body::{Frame, Incoming};
 use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Mutex, Notify, watch};
 
+use super::connection_memory::Charge;
+use super::http2_frames::ScannedStream;
+use super::incoming::{CallReceiver, IncomingBody};
 use super::server::{Api, Connection, MAX_HEADER_BYTES};
 use super::{Reply, grpc};
 
 const MAX_STREAM_COUNT: u32 = 64;
-/// What a client can send of a body before its call is admitted. The connection's window covers that of every stream,
-/// so calls that wait for admission block no other.
+/// As in HTTP/1.
+const MAX_FIELD_COUNT: usize = 100;
+/// An entry of a `HeaderMap`, with its spare capacity.
+const BYTES_PER_FIELD: usize = 200;
+/// A call's task and its stream in h2.
+const CALL_BYTES: usize = 2 << 10;
+/// What a client can send of a body per round trip. The connection's window covers that of every stream.
 const STREAM_WINDOW_BYTES: u32 = 128 << 10;
 /// For a client to react to GOAWAY, and then to read its last response.
 const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -43,6 +52,7 @@ struct MultiplexedConnection {
     socket_lock: Mutex<()>,
     /// Has one receiver for each call in progress.
     calls: watch::Sender<()>,
+    receivers: parking_lot::Mutex<Vec<CallReceiver>>,
     response_signal: Notify,
     close_signal: Notify,
     refuses_calls: AtomicBool,
@@ -50,6 +60,22 @@ struct MultiplexedConnection {
 
 /// Once `stop_signal` completes, returns when the calls in progress have been answered.
 pub(super) async fn serve_streams(
+    api: Arc<Api>,
+    (mut reader, mut writer): (impl AsyncRead + Unpin, impl AsyncWrite + Unpin),
+    socket_connection: Arc<Connection>,
+    stop_signal: impl Future,
+) {
+    let scanned_reader = ScannedStream::new(&mut reader, socket_connection.account.clone());
+    serve_calls(api, tokio::io::join(scanned_reader, &mut writer), socket_connection, stop_signal).await;
+    // Closing a socket with unread input resets it, and the client could lose the last responses.
+    let linger = async {
+        writer.shutdown().await?;
+        tokio::io::copy(&mut reader, &mut tokio::io::sink()).await
+    };
+    let _ = tokio::time::timeout(SHUTDOWN_STEP_TIMEOUT, linger).await;
+}
+
+async fn serve_calls(
     api: Arc<Api>,
     stream: impl AsyncRead + AsyncWrite + Unpin,
     socket_connection: Arc<Connection>,
@@ -60,11 +86,14 @@ pub(super) async fn serve_streams(
         socket_connection,
         socket_lock: Mutex::default(),
         calls: watch::Sender::default(),
+        receivers: Default::default(),
         response_signal: Notify::new(),
         close_signal: Notify::new(),
         refuses_calls: AtomicBool::new(false),
     });
-    let service = service_fn(|request| run_until_reset(connection.clone().serve_stream(request)));
+    let service = service_fn(|request| {
+        run_until_reset(connection.clone().serve_stream(connection.admit_call(request)))
+    });
     let mut server = pin!(
         Builder::new(TokioExecutor::new())
             .max_concurrent_streams(MAX_STREAM_COUNT)
@@ -75,7 +104,7 @@ pub(super) async fn serve_streams(
     );
     tokio::select! {
         biased;
-        _ = &mut server => return,
+        () = connection.run_server(server.as_mut()) => return,
         () = connection.socket_connection.permit.run_until_evicted(stop_signal) => {}
         () = connection.close_signal.notified() => {}
         () = connection.wait_for_idle_timeout() => {}
@@ -83,12 +112,55 @@ pub(super) async fn serve_streams(
     server.as_mut().graceful_shutdown();
     tokio::select! {
         biased;
-        _ = server => {}
+        () = connection.run_server(server) => {}
         () = connection.drain_calls() => {}
     }
 }
 
+/// The charge covers the headers.
+type AdmittedCall = Box<(Request<IncomingBody>, Charge)>;
+
 impl MultiplexedConnection {
+    async fn run_server(&self, mut server: Pin<&mut impl Future>) {
+        std::future::poll_fn(|context| {
+            let outcome = server.as_mut().poll(context);
+            self.receivers.lock().retain_mut(CallReceiver::receive_frames);
+            outcome.map(drop)
+        })
+        .await
+    }
+
+    /// Runs on the socket's task, so a refused request is dropped before the socket is read again.
+    fn admit_call(&self, request: Request<Incoming>) -> Result<AdmittedCall, Box<Reply>> {
+        let (headers, account) = (request.headers(), &self.socket_connection.account);
+        let content_type = headers.get(CONTENT_TYPE).map(|name| name.as_bytes());
+        if !content_type.is_some_and(|name| name.starts_with(grpc::CONTENT_TYPE.as_bytes())) {
+            let error = format_error!(Unsupported, "only gRPC is served over HTTP/2; use HTTP/1.1");
+            return Err(Reply::from_error(&error).with_status(StatusCode::HTTP_VERSION_NOT_SUPPORTED).into());
+        }
+        if headers.len() > MAX_FIELD_COUNT {
+            self.close_signal.notify_one();
+            let error =
+                format_error!(LimitExceeded, "the call exceeds the limit of {MAX_FIELD_COUNT} header fields");
+            return Err(grpc::create_error_reply(&error).into());
+        }
+        let field_bytes =
+            headers.iter().map(|(name, value)| name.as_str().len() + value.len() + BYTES_PER_FIELD);
+        let uri = request.uri();
+        let uri_bytes = uri.path_and_query().map_or(0, |path| path.as_str().len())
+            + uri.authority().map_or(0, |authority| authority.as_str().len());
+        let mut charge = account.create_charge();
+        charge
+            .grow_to(CALL_BYTES + uri_bytes + field_bytes.sum::<usize>())
+            .map_err(|error| grpc::create_error_reply(&error))?;
+        let request = request.map(|incoming| {
+            let (receiver, body) = CallReceiver::new(incoming, account.create_charge());
+            self.receivers.lock().push(receiver);
+            body
+        });
+        Ok(Box::new((request, charge)))
+    }
+
     async fn wait_for_idle_timeout(&self) {
         while tokio::time::timeout(self.api.config.idle_timeout, self.response_signal.notified())
             .await
@@ -105,24 +177,29 @@ impl MultiplexedConnection {
         tokio::time::sleep(SHUTDOWN_STEP_TIMEOUT).await;
     }
 
-    async fn serve_stream(self: Arc<Self>, request: Request<Incoming>) -> Result<Response<ResponseFrames>> {
-        let content_type = request.headers().get(CONTENT_TYPE);
-        let mut response =
-            if content_type.is_some_and(|name| name.as_bytes().starts_with(grpc::CONTENT_TYPE.as_bytes())) {
-                let result = Box::pin(self.serve_call(request)).await;
-                result.unwrap_or_else(|error| {
-                    self.api.create_response(grpc::create_error_reply(&error), &self.socket_connection)
-                })
-            } else {
-                let reply = Reply::from_error(&format_error!(
-                    Unsupported,
-                    "only gRPC is served over HTTP/2; use HTTP/1.1"
-                ));
-                self.api.create_response(
-                    reply.with_status(StatusCode::HTTP_VERSION_NOT_SUPPORTED),
-                    &self.socket_connection,
-                )
-            };
+    async fn serve_stream(
+        self: Arc<Self>,
+        call: Result<AdmittedCall, Box<Reply>>,
+    ) -> Result<Response<ResponseFrames>> {
+        let create_response = |reply| self.api.create_response(reply, &self.socket_connection);
+        let response = match call {
+            Ok(call) => {
+                let serve_call = async {
+                    let (request, _charge) = *call;
+                    self.serve_call(request).await
+                };
+                Box::pin(serve_call)
+                    .await
+                    .unwrap_or_else(|error| create_response(grpc::create_error_reply(&error)))
+            }
+            Err(reply) => create_response(*reply),
+        };
+        // A client that grants no window keeps the call's task alive.
+        let mut response = response.map(|message| {
+            let mut charge = self.socket_connection.account.create_charge();
+            charge.force_resize(if message.is_empty() { 0 } else { CALL_BYTES });
+            charge.attach_to(message)
+        });
         self.response_signal.notify_one();
         if response.headers_mut().remove(CONNECTION).is_some() {
             self.close_signal.notify_one();
@@ -130,7 +207,7 @@ impl MultiplexedConnection {
         Ok(move_status_to_trailers(response))
     }
 
-    async fn serve_call(&self, mut request: Request<Incoming>) -> Result<Response<Bytes>> {
+    async fn serve_call(&self, mut request: Request<IncomingBody>) -> Result<Response<Bytes>> {
         if request.method() != Method::POST || request.uri().path() != grpc::EXPORT_PATH {
             return Err(format_error!(Unsupported, "the only gRPC method is [{}]", grpc::EXPORT_PATH));
         }
@@ -145,9 +222,9 @@ impl MultiplexedConnection {
         if let Ok(_guard) = self.socket_lock.try_lock() {
             return self.api.serve_request(request, &self.socket_connection).await;
         }
-        let Connection { permit, expiry_time, lacks_required_tls, .. } = &*self.socket_connection;
+        let Connection { permit, account, expiry_time, lacks_required_tls, .. } = &*self.socket_connection;
         let (permit, eviction) = permit.add_stream().ok_or_else(create_limit_error)?;
-        let connection = Connection::new(permit, *expiry_time, *lacks_required_tls);
+        let connection = Connection::new(permit, account.clone(), *expiry_time, *lacks_required_tls);
         let mut response = Abortable::new(self.api.serve_request(request, &connection), eviction)
             .await
             .map_err(|_| create_limit_error())??;

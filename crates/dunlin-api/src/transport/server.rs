@@ -23,8 +23,11 @@ use tokio::task::JoinHandle;
 use tokio_io_timeout::TimeoutWriter;
 
 use super::body::BodyReader;
+use super::connection_memory::{ConnectionAccount, ConnectionBudget};
 use super::connections::{ConnectionPermit, ConnectionTable};
 use super::disconnection::ProbedStream;
+use super::incoming::IncomingBody;
+use super::read_meter::{MeteredStream, ReadMeter, ReadPhase};
 use super::request::OPAQUE_ID_HEADER;
 use super::request_line::EscapingStream;
 use super::session::ConnectionSession;
@@ -104,6 +107,8 @@ pub(crate) struct Api {
 /// What the requests of one connection share.
 pub(crate) struct Connection {
     pub(super) permit: ConnectionPermit,
+    /// The calls of one HTTP/2 socket share it.
+    pub(super) account: Arc<ConnectionAccount>,
     pub session: Arc<ConnectionSession>,
     /// A load balancer that assigns connections gives a new node work only when clients reconnect.
     pub expiry_time: Instant,
@@ -121,9 +126,15 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub(super) fn new(permit: ConnectionPermit, expiry_time: Instant, lacks_required_tls: bool) -> Self {
+    pub(super) fn new(
+        permit: ConnectionPermit,
+        account: Arc<ConnectionAccount>,
+        expiry_time: Instant,
+        lacks_required_tls: bool,
+    ) -> Self {
         Self {
             permit,
+            account,
             pending_part: Mutex::default(),
             session: Arc::default(),
             expiry_time,
@@ -199,6 +210,7 @@ impl ApiServer {
 async fn accept_connections(api: Arc<Api>, listener: TcpListener, mut stop_receiver: oneshot::Receiver<()>) {
     let (stop_sender, table) =
         (watch::Sender::new(false), ConnectionTable::new(api.config.max_connection_count));
+    let budget = ConnectionBudget::new(api.environment.get_memory_budget().get_capacity());
     loop {
         let stream = tokio::select! {
             _ = &mut stop_receiver => break,
@@ -214,7 +226,12 @@ async fn accept_connections(api: Arc<Api>, listener: TcpListener, mut stop_recei
         let _ = stream.set_nodelay(true);
         let (permit, eviction) = table.add_connection();
         tokio::spawn(Abortable::new(
-            serve_connection(api.clone(), stream, permit, stop_sender.subscribe()),
+            serve_connection(
+                api.clone(),
+                stream,
+                (permit, budget.open_account(eviction.handle())),
+                stop_sender.subscribe(),
+            ),
             eviction,
         ));
         if table.is_full() {
@@ -231,10 +248,10 @@ async fn accept_connections(api: Arc<Api>, listener: TcpListener, mut stop_recei
 async fn serve_connection(
     api: Arc<Api>,
     mut stream: TcpStream,
-    permit: ConnectionPermit,
+    entry: (ConnectionPermit, Arc<ConnectionAccount>),
     mut stop_receiver: watch::Receiver<bool>,
 ) {
-    let Some(connection) = serve_requests(api.clone(), &mut stream, permit, &mut stop_receiver).await else {
+    let Some(connection) = serve_requests(api.clone(), &mut stream, entry, &mut stop_receiver).await else {
         return;
     };
     if connection.has_incomplete_response.load(Ordering::Relaxed)
@@ -251,33 +268,41 @@ async fn serve_connection(
 async fn serve_requests(
     api: Arc<Api>,
     stream: &mut TcpStream,
-    permit: ConnectionPermit,
+    (permit, account): (ConnectionPermit, Arc<ConnectionAccount>),
     stop_receiver: &mut watch::Receiver<bool>,
 ) -> Option<Arc<Connection>> {
-    let idle_timeout = api.config.idle_timeout;
+    let (idle_timeout, meter) = (api.config.idle_timeout, &Arc::new(ReadMeter::new(account.create_charge())));
     let (stream, is_encrypted): (Box<dyn ByteStream + '_>, _) = match &api.config.tls_identity {
         None => (Box::new(stream), false),
         Some(identity) => {
             let result = tokio::select! {
-                result = Box::pin(tokio::time::timeout(idle_timeout, identity.accept_stream(stream))) => result,
+                result = Box::pin(tokio::time::timeout(idle_timeout, identity.accept_stream(stream, meter))) => result,
                 _ = stop_receiver.wait_for(|&is_stopping| is_stopping) => return None,
             };
             result.ok()?.ok()?
         }
     };
     let expiry_time = Instant::now() + api.environment.apply_jitter(api.config.max_connection_age);
-    let connection =
-        Arc::new(Connection::new(permit, expiry_time, !is_encrypted && !api.config.allows_plain_api));
+    let connection = Arc::new(Connection::new(
+        permit,
+        account,
+        expiry_time,
+        !is_encrypted && !api.config.allows_plain_api,
+    ));
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(idle_timeout));
     let stream = ProbedStream::new(Box::pin(stream));
+    meter.begin_phase(ReadPhase::Head);
     let service = service_fn(|request: http::Request<_>| {
+        meter.begin_phase(ReadPhase::Body);
+        let request = request.map(|incoming| IncomingBody::Socket(incoming, meter.clone()));
         connection.is_http_1_0.store(request.version() == http::Version::HTTP_10, Ordering::Relaxed);
         let (api, handler_connection) = (api.clone(), connection.clone());
         let opaque_id = request.headers().get(OPAQUE_ID_HEADER).cloned();
         // Boxed, so that an idle connection does not hold the memory of a request.
         let handler = Box::pin(async move { api.serve_request(request, &handler_connection).await });
         let response = ResponseBody::start_response(handler, connection.clone()).map_ok(|mut response| {
+            meter.begin_phase(ReadPhase::Head);
             response.headers_mut().extend(opaque_id.map(|id| (OPAQUE_ID_HEADER, id)));
             response
         });
@@ -286,7 +311,9 @@ async fn serve_requests(
     let mut builder = http1::Builder::new();
     builder.half_close(true);
     builder.timer(TokioTimer::new()).header_read_timeout(idle_timeout).max_header_size(MAX_HEADER_BYTES);
-    let mut server = builder.serve_connection(TokioIo::new(EscapingStream::new(&stream)), service);
+    let reader =
+        MeteredStream { stream: EscapingStream::new(&stream), meter: meter.clone(), is_encrypted: false };
+    let mut server = builder.serve_connection(TokioIo::new(tokio::io::join(reader, &stream)), service);
     let mut wait_for_stop = async || drop(stop_receiver.wait_for(|&is_stopping| is_stopping).await);
     let result = tokio::select! {
         biased;
@@ -298,8 +325,9 @@ async fn serve_requests(
     };
     // HTTP/2 is recognized by the failure to parse its preface, which costs an HTTP/1.1 connection nothing.
     if result.is_err_and(|error| error.is_parse_version_h2()) {
+        meter.end_metering();
         let received_bytes = std::io::Cursor::new(server.into_parts().read_buf);
-        let stream = tokio::io::join(received_bytes.chain(&stream), &stream);
+        let stream = (received_bytes.chain(&stream), &stream);
         Box::pin(super::http2::serve_streams(api.clone(), stream, connection.clone(), wait_for_stop())).await;
     }
     Some(connection.clone())

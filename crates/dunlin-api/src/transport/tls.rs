@@ -15,6 +15,8 @@ use tokio_rustls::TlsAcceptor;
 use x509_parser::certificate::X509Certificate;
 use x509_parser::extensions::ParsedExtension;
 
+use super::read_meter::{MeteredStream, ReadMeter};
+
 const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The first byte of a TLS connection. No HTTP method starts with it.
@@ -58,12 +60,18 @@ impl TlsIdentity {
     pub(super) async fn accept_stream<'a>(
         &self,
         stream: &'a mut TcpStream,
+        meter: &Arc<ReadMeter>,
     ) -> std::io::Result<(Box<dyn ByteStream + 'a>, bool)> {
         let mut first_byte = [0];
         stream.peek(&mut first_byte).await?;
         if first_byte != [HANDSHAKE_RECORD_TYPE] {
             return Ok((Box::new(stream), false));
         }
+        let (reader, writer) = stream.split();
+        let stream = tokio::io::join(
+            MeteredStream { stream: reader, meter: meter.clone(), is_encrypted: true },
+            writer,
+        );
         let handshake = self.0.read().accept(ReadAheadStream::new(stream));
         Ok((Box::new(tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??), true))
     }
