@@ -36,8 +36,9 @@ fn run_request(
     let mut request = request.clone();
     if request.needs_survey() {
         let passes = request.create_survey_requests();
-        let results = passes.iter().map(|pass| run_request(pass, mapping, segment, reader));
-        request.apply_survey(results.collect::<Result<_>>()?)?;
+        let results =
+            passes.map(|pass| run_request(&pass, mapping, segment, reader)).collect::<Result<_>>()?;
+        request.apply_survey(results)?;
     }
     if request.needs_statistics() {
         let statistics_request = request.create_statistics_request();

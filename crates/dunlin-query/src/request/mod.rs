@@ -31,6 +31,8 @@ pub struct SearchRequest {
     pub query: Query,
     /// Applies to hits and their total, but not to aggregations.
     pub post_filter: Option<Query>,
+    /// Applies to the background of every `significant_terms`. See [`Self::add_filter`].
+    pub common_background_filter: Option<Box<Query>>,
     /// Empty means descending score. Ties are broken by timestamp, shard and sequence number, which
     /// descend if the first key is a descending `@timestamp` and ascend otherwise.
     pub sort: Vec<SortField>,
@@ -162,6 +164,7 @@ impl Default for SearchRequest {
             kind: RequestKind::Search,
             query: Query::MatchAll,
             post_filter: None,
+            common_background_filter: None,
             sort: Vec::new(),
             from: 0,
             size: 10,

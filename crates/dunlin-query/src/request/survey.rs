@@ -94,6 +94,10 @@ fn list_kinds(aggregations: &[Aggregation]) -> Vec<&AggregationKind> {
     kinds
 }
 
+fn restrict_query(query: Query, filter: &Query) -> Query {
+    Query::Bool(BoolQuery { must: vec![query], filter: vec![filter.clone()], ..BoolQuery::default() })
+}
+
 impl SearchRequest {
     pub fn needs_survey(&self) -> bool {
         !list_kinds(&self.aggregations).is_empty()
@@ -107,26 +111,21 @@ impl SearchRequest {
 
     /// Restricts the matches and every background to the rows that `filter` selects.
     pub fn add_filter(&mut self, filter: &Query) {
-        let restrict_query = |query: &mut Query| {
-            let must = vec![std::mem::replace(query, Query::MatchAll)];
-            *query = Query::Bool(BoolQuery { must, filter: vec![filter.clone()], ..BoolQuery::default() })
-        };
-        restrict_query(&mut self.query);
-        let mut pending = Vec::from_iter(&mut self.aggregations);
-        while let Some(Aggregation { kind, children, .. }) = pending.pop() {
-            pending.extend(children);
-            if let AggregationKind::SignificantTerms(significance) = kind {
-                restrict_query(&mut significance.background_filter)
-            }
+        self.query = restrict_query(std::mem::take(&mut self.query), filter);
+        if self.needs_survey() {
+            let earlier_filter = self.common_background_filter.take();
+            let filter =
+                earlier_filter.map_or_else(|| filter.clone(), |query| restrict_query(*query, filter));
+            self.common_background_filter = Some(Box::new(filter));
         }
     }
 
-    /// The pass over the matches, then one over each background.
-    pub fn create_survey_requests(&self) -> Vec<Self> {
+    /// The pass over the matches, then one over each background. Each has a copy of the filter, so it is created when it runs.
+    pub fn create_survey_requests(&self) -> impl Iterator<Item = Self> + Send + '_ {
         let create_aggregation =
             |name: &str, kind| Aggregation { name: name.to_owned(), kind, children: Vec::new() };
-        let create_request = |query: &Query, aggregations| Self {
-            query: query.clone(),
+        let create_request = |query, aggregations| Self {
+            query,
             size: 0,
             track_total_hits: TrackTotalHits::Exact,
             aggregations,
@@ -135,28 +134,32 @@ impl SearchRequest {
             scans_rows: self.scans_rows,
             ..Self::default()
         };
-        let mut requests = vec![create_request(&self.query, Vec::new())];
+        let (mut extents, mut significances) = (Vec::new(), Vec::new());
         for kind in list_kinds(&self.aggregations) {
             match kind {
                 AggregationKind::AutoDateHistogram(AutoDateHistogramAggregation { source, .. }) => {
                     let kind = AggregationKind::Metric { source: source.clone(), metric: Metric::Stats };
-                    requests[0].aggregations.push(create_aggregation("auto_date_histogram", kind))
+                    extents.push(create_aggregation("auto_date_histogram", kind))
                 }
-                AggregationKind::SignificantTerms(significance) => {
-                    let SignificantTermsAggregation { terms, background_filter, .. } = &**significance;
-                    // Without a filter, a term is at least as frequent in the background as in the foreground.
-                    let min_doc_count =
-                        if *background_filter == Query::MatchAll { terms.min_doc_count } else { 1 };
-                    // One more than the limit, so that a longer list is refused and not truncated.
-                    let terms =
-                        TermsAggregation { size: MAX_BUCKETS as u32 + 1, min_doc_count, ..terms.clone() };
-                    let aggregation = create_aggregation("significant_terms", AggregationKind::Terms(terms));
-                    requests.push(create_request(background_filter, vec![aggregation]))
-                }
+                AggregationKind::SignificantTerms(significance) => significances.push(&**significance),
                 _ => {}
             }
         }
-        requests
+        let first_request = create_request(self.query.clone(), extents);
+        let create_background_request = move |index: usize| {
+            let SignificantTermsAggregation { terms, background_filter, .. } = *significances.get(index)?;
+            let query = match &self.common_background_filter {
+                Some(filter) => restrict_query(background_filter.clone(), filter),
+                None => background_filter.clone(),
+            };
+            // Without a filter, a term is at least as frequent in the background as in the foreground.
+            let min_doc_count = if query == Query::MatchAll { terms.min_doc_count } else { 1 };
+            // One more than the limit, so that a longer list is refused and not truncated.
+            let terms = TermsAggregation { size: MAX_BUCKETS as u32 + 1, min_doc_count, ..terms.clone() };
+            let aggregation = create_aggregation("significant_terms", AggregationKind::Terms(terms));
+            Some(create_request(query, vec![aggregation]))
+        };
+        std::iter::once(first_request).chain((0..).map_while(create_background_request))
     }
 
     /// `results` are those of [`Self::create_survey_requests`].
@@ -192,5 +195,35 @@ impl SearchRequest {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dunlin_core::codec::measure_message;
+
+    use super::*;
+    use crate::{FieldPattern, FieldQuery, Literal, Predicate};
+
+    #[test]
+    fn filter_is_not_copied_for_each_background() {
+        let significance = SignificantTermsAggregation {
+            terms: TermsAggregation::new(ValueSource::new("level")),
+            background_filter: Query::MatchAll,
+            background: Arc::default(),
+        };
+        let kind = AggregationKind::SignificantTerms(Box::new(significance));
+        let aggregations = vec![Aggregation { name: "a".into(), kind, children: Vec::new() }; 100];
+        let mut request = SearchRequest { aggregations, ..SearchRequest::default() };
+        let filter = Query::Field(FieldQuery {
+            fields: vec![FieldPattern::new("host", 1.0)],
+            predicate: Predicate::Terms(vec![Literal::from_text("host-1"); 10_000]),
+            tie_breaker: 0.0,
+            is_lenient: false,
+        });
+        request.add_filter(&filter);
+        assert!(measure_message(&request).unwrap() < 3 * measure_message(&filter).unwrap());
+        let expected_query = restrict_query(Query::MatchAll, &filter);
+        assert_eq!(request.create_survey_requests().filter(|pass| pass.query == expected_query).count(), 101);
     }
 }

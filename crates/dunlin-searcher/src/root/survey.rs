@@ -21,7 +21,7 @@ impl RootSearch<'_> {
         needs_restart: &impl Fn(u32, ShardId, &Error) -> bool,
     ) -> Result<()> {
         let mut results = Vec::new();
-        for pass in request.create_survey_requests().into_iter().map(Arc::new) {
+        for pass in request.create_survey_requests().map(Arc::new) {
             let time_range = compute_time_range(&pass, self.indexes, self.kinds);
             let mut placement = self.node.create_placement(self.unit, self.indexes, time_range);
             placement.add_snapshot(snapshot, &pass, &is_excluded);
