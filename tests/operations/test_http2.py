@@ -11,12 +11,24 @@ from pathlib import Path
 from typing import Any
 
 import grpc
+from http2_frames import (
+    ACK,
+    DATA,
+    END_HEADERS,
+    END_STREAM,
+    GOAWAY,
+    HEADERS,
+    PING,
+    PREFACE,
+    WINDOW_UPDATE,
+    encode_call_headers,
+    encode_frame,
+    read_frames,
+)
 from protocol_requests import EXPORT_METHOD, Entry, encode_otlp_export, open_channel
 from secured_cluster import TIMEOUT_SECONDS, Cluster, Node, wait_until
 
 EXPORT_BODY = encode_otlp_export({"service.name": "app"}, [Entry("line")])
-# With an empty SETTINGS frame.
-PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0"
 GOAWAY_HEADER = b"\0\0\x08\x07\0\0\0\0\0"
 
 
@@ -125,3 +137,27 @@ def test_tls_selects_http_2_only_for_a_client_without_http_1(tmp_path: Path) -> 
             cluster.context.set_alpn_protocols(offered_protocols)
             with cluster.context.wrap_socket(open_socket(node), server_hostname=cluster.host) as connection:
                 assert connection.selected_alpn_protocol() == offered_protocols[-1]
+
+
+def test_stream_after_the_final_goaway_fails_no_call(tmp_path: Path) -> None:
+    with (
+        start_cluster(tmp_path, DUNLIN_MAX_CONNECTION_AGE_SECONDS="1") as (_, node),
+        open_socket(node) as connection,
+    ):
+        message = b"\0" + len(EXPORT_BODY).to_bytes(4, "big") + EXPORT_BODY
+        frames = read_frames(connection)
+        # The second call's response starts the shutdown, while the first waits for its body.
+        connection.sendall(PREFACE + encode_frame(HEADERS, END_HEADERS, 1, encode_call_headers()))
+        time.sleep(1.1)
+        connection.sendall(encode_frame(HEADERS, END_HEADERS | END_STREAM, 3, encode_call_headers(path="/x")))
+        ping = next(payload for kind, _, payload in frames if kind == PING)
+        connection.sendall(
+            encode_frame(PING, ACK, 0, ping)
+            + encode_frame(HEADERS, END_HEADERS, 5, encode_call_headers())
+            + encode_frame(WINDOW_UPDATE, 0, 5, b"\0\0\0\x05")
+            + encode_frame(DATA, END_STREAM, 1, message)
+        )
+        remaining_frames = list(frames)
+        assert [payload[4:8] for kind, _, payload in remaining_frames if kind == GOAWAY] == [bytes(4)]
+        # Only a successful call has a message.
+        assert (DATA, 1) in [frame[:2] for frame in remaining_frames]
