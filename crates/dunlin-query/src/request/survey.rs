@@ -220,6 +220,7 @@ mod tests {
             predicate: Predicate::Terms(vec![Literal::from_text("host-1"); 10_000]),
             tie_breaker: 0.0,
             is_lenient: false,
+            checks_date_bounds: false,
         });
         request.add_filter(&filter);
         assert!(measure_message(&request).unwrap() < 3 * measure_message(&filter).unwrap());
