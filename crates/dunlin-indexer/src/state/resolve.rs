@@ -190,13 +190,13 @@ pub(crate) fn resolve_batch(
     let mut resolver = Resolver {
         remapped_indexes,
         needs_grouping: request.needs_grouping,
-        ..Resolver::new(state, batch, lookups, merger, &record, first_operation)
+        ..Resolver::new(state, batch, lookups, merger, &record)
     };
     let (exceptions, end_operation) = resolver.resolve_operations(first_operation, max_id_count)?;
     if !resolver.lookups.is_attempt_complete() {
         return Ok(Resolution::NeedReads);
     }
-    if resolver.merger.has_pending_updates() {
+    if resolver.merger.is_attempt_void() {
         resolver.merger.end_operation = Some(end_operation);
         return Ok(Resolution::NeedMerges);
     }
@@ -235,8 +235,10 @@ struct Resolver<'a> {
     writes: Vec<IndexWrites>,
     /// The documents that earlier operations of the batch have written, with the range of their id.
     written_documents: HashMap<(u32, &'a str), (Document, Range<u32>)>,
-    /// In a batch with updates, the documents of the remaining operations that have a condition.
-    conditional_documents: dunlin_core::HashSet<(u32, &'a str)>,
+    /// The documents that have a pending update, each with its row before the first.
+    pending_documents: HashMap<(u32, &'a str), FoundRow>,
+    /// `next_sequence` at the first pending update. Later numbers depend on which of those change anything.
+    first_provisional_sequence: Option<u64>,
     /// The stored rows that this record updates, and the length of their sources.
     rewritten_rows: dunlin_core::HashSet<SequenceNumber>,
     rewritten_bytes: usize,
@@ -257,7 +259,6 @@ impl<'a> Resolver<'a> {
         lookups: &'a mut Lookups,
         merger: &'a mut UpdateMerger,
         record: &Record,
-        first_operation: u32,
     ) -> Self {
         let mut row_counts = vec![0; batch.indexes.len()];
         let mut id_count = 0;
@@ -270,10 +271,6 @@ impl<'a> Resolver<'a> {
             rows: smallvec::SmallVec::with_capacity(row_count),
             ..IndexWrites::default()
         });
-        let conditional_documents = (batch.operations.iter().skip(first_operation as usize))
-            .filter(|operation| lookups.needs_sources && operation.condition != WriteCondition::None)
-            .map(|operation| (operation.index, get_operation_id(batch, operation)))
-            .collect();
         Self {
             state,
             batch,
@@ -283,7 +280,8 @@ impl<'a> Resolver<'a> {
             next_sequence: record.first_sequence.0,
             writes: writes.collect(),
             written_documents: HashMap::with_capacity_and_hasher(id_count, Default::default()),
-            conditional_documents,
+            pending_documents: HashMap::default(),
+            first_provisional_sequence: None,
             rewritten_rows: Default::default(),
             rewritten_bytes: 0,
             rewrites: Vec::new(),
@@ -330,6 +328,10 @@ impl<'a> Resolver<'a> {
             } else {
                 let id = get_operation_id(self.batch, operation);
                 let document = self.find_document(operation.index, uuid, id)?;
+                if self.depends_on_deferred_update(operation, id, &document) {
+                    self.merger.shorten_record();
+                    return Ok((exceptions, operation_index));
+                }
                 if operation_index > first_operation
                     && self.needs_next_record(operation, &document)
                     && !self.extend_record(operation_index)?
@@ -343,6 +345,26 @@ impl<'a> Resolver<'a> {
             }
         }
         Ok((exceptions, first_operation.max(self.batch.operations.len() as u32)))
+    }
+
+    /// Whether the condition of `operation` may hold, depending on an update that is merged without the lock. The record
+    /// ends before it, so that the merger can join all updates of a document.
+    fn depends_on_deferred_update(&self, operation: &Operation, id: &'a str, document: &Document) -> bool {
+        let holds_for = |row: &FoundRow| decide_version(operation, Some(row), Some(row.version)).is_ok();
+        let may_name_provisional_row = match (operation.condition, self.first_provisional_sequence) {
+            (WriteCondition::None, _) => return false,
+            (
+                WriteCondition::LastWrite { sequence, .. } | WriteCondition::SearchHit { sequence, .. },
+                Some(first),
+            ) => {
+                (first..self.next_sequence + self.merger.count_pending_updates() as u64).contains(&sequence.0)
+            }
+            _ => false,
+        };
+        may_name_provisional_row
+            || self.pending_documents.get(&(operation.index, id)).is_some_and(holds_for)
+            // A concurrent write has shifted the record's sequence numbers since its updates were merged.
+            || matches!(document, Document::Live(row) if self.merger.is_deferred_result(&row.source) && holds_for(row))
     }
 
     /// A complete attempt also ends before a source that was not read, so that each read of sources is followed by a record.
@@ -361,8 +383,7 @@ impl<'a> Resolver<'a> {
 
     /// Returns whether the record, which would end before `next_operation`, extends to the end of the batch instead.
     fn extend_record(&mut self, next_operation: u32) -> Result<bool> {
-        // The merger holds every version of a document that has a condition.
-        if self.merger.has_shortened_record || !self.conditional_documents.is_empty() {
+        if self.merger.has_shortened_record {
             return Ok(false);
         }
         let (mut stored_rows, mut extended_bytes) = (self.rewritten_rows.clone(), self.rewritten_bytes);
@@ -454,13 +475,17 @@ impl<'a> Resolver<'a> {
                 if !self.lookups.is_attempt_complete() {
                     return Err(format_error!(Internal, "[{id}]: the attempt lacks stored documents"));
                 }
+                let pending_count = self.merger.count_pending_updates();
                 let merged = self.merger.merge_or_defer(Update {
                     operation_index,
                     stored: row.source.clone(),
                     partial: payload.slice(convert_range(&operation.source)),
                     timestamp_format: timestamp_format.clone(),
-                    has_conditions: self.conditional_documents.contains(&(operation.index, id)),
                 })?;
+                if self.merger.count_pending_updates() > pending_count {
+                    self.pending_documents.entry((operation.index, id)).or_insert_with(|| row.clone());
+                    self.first_provisional_sequence.get_or_insert(self.next_sequence);
+                }
                 if merged.is_none() && *detect_noop {
                     let (version, sequence, epoch) = (row.version, row.address.sequence, row.epoch);
                     return Ok(WriteReceipt { effect: WriteEffect::Noop, version, sequence, epoch });

@@ -27,8 +27,6 @@ pub(super) struct Update {
     pub stored: Bytes,
     pub partial: Bytes,
     pub timestamp_format: Option<String>,
-    /// An operation on the document has a condition, so a later attempt may apply other updates to it than this one did.
-    pub has_conditions: bool,
 }
 
 /// The validated source and its `@timestamp`, or `None` if the update changes nothing.
@@ -47,7 +45,10 @@ pub(crate) struct UpdateMerger {
     stored_sources: HashMap<SequenceNumber, Bytes>,
     /// By operation index, with `Update::stored`.
     results: HashMap<u32, (Bytes, MergeResult)>,
+    /// The memory ranges of the sources in `results` that were merged without the lock.
+    deferred_results: dunlin_core::HashSet<(usize, usize)>,
     pending_updates: Vec<Update>,
+    has_discarded_results: bool,
     inline_bytes: usize,
 }
 
@@ -75,7 +76,7 @@ impl UpdateMerger {
                 Self { first_operation, has_shortened_record: self.has_shortened_record, ..Self::default() };
         }
         self.pending_updates.clear();
-        self.inline_bytes = 0;
+        (self.inline_bytes, self.has_discarded_results) = (0, false);
     }
 
     /// Gives the row with `sequence` the same `Bytes` in every attempt, even if it has moved to another segment.
@@ -108,8 +109,31 @@ impl UpdateMerger {
         result
     }
 
-    pub(super) fn has_pending_updates(&self) -> bool {
-        !self.pending_updates.is_empty()
+    pub(super) fn count_pending_updates(&self) -> usize {
+        self.pending_updates.len()
+    }
+
+    pub(super) fn is_attempt_void(&self) -> bool {
+        self.has_discarded_results || !self.pending_updates.is_empty()
+    }
+
+    pub(super) fn is_deferred_result(&self, source: &Bytes) -> bool {
+        self.deferred_results.contains(&get_memory_range(source))
+    }
+
+    /// For an attempt that ends before `end_operation`.
+    pub(super) fn shorten_record(&mut self) {
+        if !self.deferred_results.is_empty() {
+            self.discard_results();
+            self.pending_updates.clear();
+            self.has_discarded_results = true;
+        }
+    }
+
+    /// A result may include updates after the new end of the record.
+    fn discard_results(&mut self) {
+        self.results.clear();
+        self.deferred_results.clear();
     }
 
     /// Fails only if `memory` cannot hold the results. It moves the end of the record before the updates that exceed its limits.
@@ -129,7 +153,7 @@ impl UpdateMerger {
         let (max_result_bytes, mut parsed_bytes) = (MAX_RESULT_BYTES + self.extra_result_bytes, 0);
         for (source_index, updates) in updates_by_source.values().enumerate() {
             let (mut stored, mut remaining_updates) = (updates[0].stored.clone(), &updates[..]);
-            let mut max_step_count = if updates[0].has_conditions { 1 } else { updates.len() };
+            let mut max_step_count = updates.len();
             let mut step_count = max_step_count;
             while let Some(step) = remaining_updates.chunks(step_count.min(max_step_count)).next() {
                 let operation_index = step[0].operation_index;
@@ -143,8 +167,7 @@ impl UpdateMerger {
                         next_source.map_or(u32::MAX, |(_, updates)| updates[0].operation_index);
                     self.end_operation = Some(operation_index.min(next_operation));
                     self.has_shortened_record = true;
-                    // A result may include updates after that end.
-                    self.results.clear();
+                    self.discard_results();
                     return Ok(());
                 }
                 let mut step_bytes = 0;
@@ -167,6 +190,7 @@ impl UpdateMerger {
                     result_bytes += count_new_bytes(&stored, &result);
                     self.results.insert(update.operation_index, (stored.clone(), result.clone()));
                     if let Ok(Some((source, _))) = result {
+                        self.deferred_results.insert(get_memory_range(&source));
                         stored = source;
                     }
                 }
@@ -385,7 +409,6 @@ mod tests {
             stored: Bytes::new(),
             partial: partial.to_string().into(),
             timestamp_format: None,
-            has_conditions: false,
         };
         let updates: Vec<_> = partials.iter().map(create_update).collect();
         let merged = merge_updates(stored.as_bytes(), &updates, &mut 0, usize::MAX).unwrap().unwrap();
@@ -447,7 +470,6 @@ mod tests {
                 stored: stored.clone(),
                 partial: r#"{"b":1}"#.into(),
                 timestamp_format: None,
-                has_conditions: false,
             };
             merger.start_attempt(0);
             assert!(merger.merge_or_defer(create_update()).unwrap().is_none());

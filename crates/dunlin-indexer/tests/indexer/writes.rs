@@ -297,7 +297,7 @@ async fn updates_past_the_limit_on_read_sources_all_apply() {
     }
 }
 
-/// A condition, or an update that fails, makes the owner write out every version of its document.
+/// An update that fails makes the owner write out every version of its document.
 #[tokio::test(start_paused = true)]
 async fn updates_past_the_limit_on_merged_versions_all_apply() {
     let (cluster, index) = (Cluster::start(20, 1, IndexerConfig::default()).await, create_index(1, 1));
@@ -450,6 +450,73 @@ async fn logs_each_document_of_interleaved_updates_once() {
             assert!(cluster.get_document(&index, id).await == Some((21, format_large_source(r#","n":19"#))));
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn logs_each_document_once_between_conditions_that_cannot_hold() {
+    let (cluster, index) = (Cluster::start(23, 1, IndexerConfig::default()).await, create_index(1, 1));
+    for id in ["0", "1"] {
+        cluster.write_document(&index, create_put(id, &format_large_source(""))).await.unwrap();
+    }
+    let initial_bytes = count_log_bytes(&cluster);
+    let create_write = |n: u64| {
+        let failing_condition = WriteCondition::LastWrite { sequence: SequenceNumber(0), epoch: Epoch(1) };
+        let condition = if n % 4 < 2 { WriteCondition::None } else { failing_condition };
+        Write { condition, ..create_update(&(n % 2).to_string(), &format!(r#"{{"n":{n}}}"#)) }
+    };
+    let outcomes = cluster.write_documents(&index, &Vec::from_iter((0..400).map(create_write))).await;
+    assert_eq!(outcomes.iter().filter(|outcome| outcome.is_ok()).count(), 200);
+    assert_eq!((count_log_bytes(&cluster) - initial_bytes) >> 20, 2);
+}
+
+/// The conditions name sequence numbers that the bulk itself assigns, and that a concurrent writer shifts.
+#[tokio::test(start_paused = true)]
+async fn conditions_among_deferred_updates_see_each_earlier_operation() {
+    let (cluster, index) = (Cluster::start(24, 1, IndexerConfig::default()).await, create_index(1, 1));
+    let (random, text, mut held_count) = (&mut fastrand::Rng::with_seed(1), "x".repeat(300 << 10), 0);
+    for round in 0..60 {
+        // The last receipt and the members `a` and `b` of each document.
+        let mut documents = Vec::new();
+        for id in ["0", "1"] {
+            let write = create_put(id, &format!(r#"{{"text":"{text}","a":0,"b":0}}"#));
+            documents.push((cluster.write_document(&index, write).await.unwrap(), [0, 0]));
+        }
+        let WriteReceipt { sequence, epoch, .. } = documents[0].0;
+        let steps = Vec::from_iter((0..24).map(|position| {
+            let named_sequence =
+                random.bool().then(|| SequenceNumber(sequence.0 + random.u64(..position / 2 + 3)));
+            (random.usize(..2), random.usize(..2), random.u32(..3), named_sequence)
+        }));
+        let writes = Vec::from_iter(steps.iter().map(|&(document, member, value, named_sequence)| {
+            Write {
+                condition: named_sequence
+                    .map_or(WriteCondition::None, |sequence| WriteCondition::LastWrite { sequence, epoch }),
+                ..create_update(&document.to_string(), &format!(r#"{{"{}":{value}}}"#, ["a", "b"][member]))
+            }
+        }));
+        let lines = create_lines(0..1);
+        let write_lines =
+            futures::future::join_all((0..round % 3).map(|_| cluster.write_documents(&index, &lines)));
+        let (outcomes, _) = futures::join!(cluster.write_documents(&index, &writes), write_lines);
+        for ((document, member, value, named_sequence), outcome) in steps.into_iter().zip(outcomes) {
+            let (receipt, values) = &mut documents[document];
+            let expected = match named_sequence {
+                Some(sequence) if sequence != receipt.sequence => Err(ErrorKind::VersionConflict),
+                _ if values[member] == value => Ok((Noop, receipt.version)),
+                _ => Ok((Updated, receipt.version + 1)),
+            };
+            assert_eq!(summarize_outcome(outcome.clone()), expected, "round {round}");
+            if let Ok(new_receipt) = outcome {
+                (*receipt, values[member]) = (new_receipt, value);
+                held_count += usize::from(named_sequence.is_some());
+            }
+        }
+        for (id, (receipt, [a, b])) in ["0", "1"].into_iter().zip(documents) {
+            let expected = (receipt.version, format!(r#"{{"text":"{text}","a":{a},"b":{b}}}"#));
+            assert!(cluster.get_document(&index, id).await == Some(expected), "round {round}");
+        }
+    }
+    assert!(held_count > 30, "{held_count}");
 }
 
 #[tokio::test(start_paused = true)]
