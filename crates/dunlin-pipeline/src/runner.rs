@@ -94,16 +94,17 @@ struct Execution<'a> {
 impl<'a> PipelineRunner<'a> {
     /// `pipelines` are those that the `pipeline` processor can call.
     pub fn new(pipelines: &'a PipelineSet, now: Timestamp) -> Self {
+        let (timestamp, current_year, arena, captures, step_count) = Default::default();
+        let mut runner = Self { pipelines, timestamp, current_year, arena, captures, step_count };
+        runner.set_time(now);
+        runner
+    }
+
+    /// Sets the time of ingestion.
+    pub fn set_time(&mut self, now: Timestamp) {
         let now = jiff::Timestamp::from_nanosecond(convert_to_nanoseconds(now)).unwrap_or_default();
-        let current_year = jiff::tz::Offset::UTC.to_datetime(now).year();
-        Self {
-            pipelines,
-            timestamp: now.to_string(),
-            current_year,
-            arena: Bump::new(),
-            captures: Captures::default(),
-            step_count: 0,
-        }
+        (self.timestamp, self.current_year) =
+            (now.to_string(), jiff::tz::Offset::UTC.to_datetime(now).year());
     }
 
     /// The steps of all runs so far. See [`WorkBudget`].

@@ -7,10 +7,13 @@ use bytes::Bytes;
 use dunlin_core::{Error, Result, Timestamp};
 use dunlin_dsl::json::{JsonWriter, trim_body};
 use dunlin_segment::list_first_raw_members;
+use serde_json::json;
 
 use super::action::{Action, ActionKind};
 use super::plan::{CompletedWrite, WritePlan, repair_body, reserve_write_memory};
 use super::receipt::{ReceiptFormat, write_failure};
+use super::text::decode_text;
+use super::write_index::ROUTE_PIN_HEADER;
 use crate::transport::response::create_validation_error;
 use crate::transport::{Reply, Request};
 
@@ -26,9 +29,14 @@ pub(crate) async fn serve_bulk(request: &Request<'_>) -> Result<Reply> {
     let parse_memory = (body.len() > MAX_UNRESERVED_BYTES)
         .then(|| reserve_write_memory(request, 0, count_actions()))
         .transpose()?;
-    let plan = request.run_sized_job(body.len(), move || parse_bulk(&body, &defaults, now)).await?;
+    let mut plan = request.run_sized_job(body.len(), move || parse_bulk(&body, &defaults, now)).await?;
     drop(parse_memory);
+    plan.route_pin =
+        request.head.headers.get(ROUTE_PIN_HEADER).map(|value| decode_text(value.as_bytes()).into());
     let completed = plan.execute(request).await?;
+    if let Some(pin) = &completed.route_pin {
+        return Ok(Reply::from_json(json!({"route_pin": pin})));
+    }
     let formats = ActionKind::ALL.map(|kind| ReceiptFormat::new(request, &["items", kind.get_name()]));
     let (took_milliseconds, byte_count) =
         (request.get_elapsed_milliseconds(), completed.get_action_count() * RESPONSE_BYTES_PER_ITEM);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::{Error, ErrorKind, MemoryBudget, Result, format_error};
+use dunlin_core::{Error, ErrorKind, MemoryBudget, Result, Timestamp, format_error};
 use dunlin_pipeline::{DocumentKind, Metadata, PipelineRunner, PipelineSet, RunOutcome};
 use dunlin_router::{ItemAction, WriteItem};
 use dunlin_schema::IndexPipelines;
@@ -15,6 +15,8 @@ use super::staged_item::{PipelineStep, StagedItem};
 pub(super) struct StepRunner<'a> {
     pub pipelines: &'a PipelineSet,
     pub runner: PipelineRunner<'a>,
+    /// With a route pin, `_ingest.timestamp` before the final pipeline, and in it.
+    pub pinned_times: Option<[Timestamp; 2]>,
     pub output: Vec<u8>,
     pub budget: &'a Arc<MemoryBudget>,
     pub tenant: u64,
@@ -86,6 +88,9 @@ impl StepRunner<'_> {
     }
 
     fn run_step(&mut self, name: &str, staged: &mut StagedItem, target_name: &str) -> Result<()> {
+        if let Some(times) = self.pinned_times {
+            self.runner.set_time(times[usize::from(staged.step == PipelineStep::Finished)]);
+        }
         let WriteItem { action, id, source, .. } = &mut staged.item;
         if staged.is_repairable
             && let Some(escaped) = escape_control_characters(source)

@@ -17,11 +17,11 @@ use super::action::{Action, ActionKind};
 use super::invalid_lines::{MAX_NAME_BYTES, is_repairable, is_valid_name, repair_id, repair_name};
 use super::outcomes::{LineFailures, create_blocked_error, is_failure};
 use super::processing::{PipelinedWrite, ProcessedWrite};
-use super::staged_item::PipelineStep;
-use super::staging::{MAX_TARGET_COUNT, create_target, is_append};
+use super::staged_item::{PipelineStep, is_append};
+use super::staging::{MAX_TARGET_COUNT, create_target};
 use super::text::{decode_text, measure_decoded_length};
 use super::updated_sources::{SourceRequest, fetch_updated_sources};
-use super::write_index::{PIN_PARAMETER, apply_pin};
+use super::write_index::{AppliedPins, PIN_PARAMETER, apply_pins};
 use crate::security::Privileges;
 use crate::transport::Request;
 use crate::transport::response::create_validation_error;
@@ -41,6 +41,8 @@ pub(crate) struct WritePlan {
     now: Timestamp,
     /// Of the documents that are no slices of the request body.
     pub(super) converted_bytes: usize,
+    /// The value of `ROUTE_PIN_HEADER`.
+    pub(super) route_pin: Option<String>,
     /// The ascending indexes of the items of `write` that have both an id and a routing value.
     routed_items: Vec<usize>,
     write: BulkWrite,
@@ -74,6 +76,8 @@ pub(super) struct CompletedWrite {
     outcome: BulkOutcome,
     /// Of the first action that is `Cause::Blocked`.
     blocking_error: Option<Error>,
+    /// See `ProcessedWrite::route_pin`.
+    pub route_pin: Option<String>,
     /// One for each successful action that has a source filter.
     updated_documents: Vec<Result<StoredDocument>>,
     source_memory: MemoryReservation,
@@ -256,9 +260,10 @@ impl WritePlan {
             return Err(create_blocked_error(error));
         }
         self.write.stops_at_refusal = request.write_policy.repairs_invalid_lines;
-        if let Some(pin) = request.find_parameter(PIN_PARAMETER) {
-            Box::pin(apply_pin(request, pin, &mut self.write)).await?;
-        }
+        let pins = match self.route_pin.is_some() || request.find_parameter(PIN_PARAMETER).is_some() {
+            true => Box::pin(apply_pins(request, self.route_pin.as_deref(), &mut self.write)).await?,
+            false => AppliedPins::default(),
+        };
         self.write.key_id.clone_from(&request.principal.key_id);
         self.write.tenant = request.principal.key_id.as_deref().map(hash_tenant);
         self.write.index_quota = request.principal.create_index_quota();
@@ -279,12 +284,13 @@ impl WritePlan {
             write: Arc::new(self.write),
             steps: steps.collect(),
             is_renamed: actions.map(|action| action.is_renamed).collect(),
+            pins,
         };
         let write_items = async {
             check_quota(request, &pipelined.write).await?;
             pipelined.write_documents(request).await
         };
-        let ProcessedWrite { write, outcome, blocking_error: later_blocking_error } = tokio::select! {
+        let ProcessedWrite { write, outcome, blocking_error: later_blocking_error, route_pin } = tokio::select! {
             biased;
             result = write_items => result?,
             error = wait_for_key_invalidation(request) => return Err(error.add_context("some items may have been written")),
@@ -294,6 +300,7 @@ impl WritePlan {
             write,
             outcome,
             blocking_error: blocking_error.or(later_blocking_error),
+            route_pin,
             updated_documents: Vec::new(),
             source_memory: environment.get_memory_budget().create_reservation(request.get_tenant()),
             _memory: memory,

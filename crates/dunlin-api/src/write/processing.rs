@@ -18,6 +18,7 @@ use dunlin_router::{BulkOutcome, BulkWrite, GetItem, UNPROCESSED_KIND, WITHHELD_
 use super::outcomes::{Cause, create_blocked_error};
 use super::staged_item::{PipelineStep, StagedItem};
 use super::staging::{Staging, StagingMemory};
+use super::write_index::AppliedPins;
 use crate::transport::Request;
 
 /// The items are processed again when the pipeline settings of an index change during the write.
@@ -32,6 +33,7 @@ pub(super) struct PipelinedWrite {
     pub steps: Vec<PipelineStep>,
     /// By item, whether its index name has been repaired. Those past its end have not.
     pub is_renamed: Vec<bool>,
+    pub pins: AppliedPins,
 }
 
 pub(super) struct ProcessedWrite {
@@ -40,6 +42,8 @@ pub(super) struct ProcessedWrite {
     pub outcome: BulkOutcome,
     /// Of the first item that is `Cause::Blocked`.
     pub blocking_error: Option<Error>,
+    /// Nothing was written, and `outcome` is void: the sender must repeat the request with this pin.
+    pub route_pin: Option<String>,
 }
 
 /// The items that have no final outcome yet.
@@ -64,7 +68,8 @@ impl PipelinedWrite {
             true => BulkOutcome::create_unprocessed(self.write.items.len()),
             false => route_write(request, self.write.clone()).await?,
         };
-        let mut processed = ProcessedWrite { write: self.write.clone(), outcome, blocking_error: None };
+        let mut processed =
+            ProcessedWrite { write: self.write.clone(), outcome, blocking_error: None, route_pin: None };
         if processed.outcome.items.iter().all(Result::is_ok) {
             return Ok(processed);
         }
@@ -95,6 +100,7 @@ impl PipelinedWrite {
     /// Stages the items that the first attempt has left open.
     fn review_first_outcome(
         &self,
+        pins: AppliedPins,
         request: &Request,
         processed: &mut ProcessedWrite,
     ) -> Result<(OpenItems, StagingMemory)> {
@@ -116,7 +122,7 @@ impl PipelinedWrite {
         let list_open_errors = || list_errors().filter(|(_, error, _)| is_open(error));
         let memory =
             StagingMemory::new(request, list_open_errors().map(|(index, ..)| &self.write.items[index]))?;
-        let staging = Staging::new(self.write.targets.clone(), list_open_errors().count());
+        let staging = Staging::new(self.write.targets.clone(), list_open_errors().count(), pins);
         let mut open_items = OpenItems { staging, must_restart: false, conflicts: Vec::new() };
         for (item_index, error, index) in list_open_errors() {
             let mut staged = self.stage_item(request, item_index);
@@ -130,8 +136,13 @@ impl PipelinedWrite {
     }
 
     /// Each pass sends the open items together. It stores them all, or moves each failed one to its next repair.
-    async fn finish_failed_items(self, request: &Request<'_>, processed: &mut ProcessedWrite) -> Result<()> {
-        let (mut open_items, mut memory) = self.review_first_outcome(request, processed)?;
+    async fn finish_failed_items(
+        mut self,
+        request: &Request<'_>,
+        processed: &mut ProcessedWrite,
+    ) -> Result<()> {
+        let pins = std::mem::take(&mut self.pins);
+        let (mut open_items, mut memory) = self.review_first_outcome(pins, request, processed)?;
         let (mut restart_count, mut refused_items) = (0, Vec::new());
         while !open_items.staging.items.is_empty() {
             open_items.settle_conflicts(request).await?;
@@ -146,6 +157,12 @@ impl PipelinedWrite {
                 open_items.staging.restart_items(|item_index| self.stage_item(request, item_index));
             }
             open_items.staging = open_items.staging.run_pipelines(request, &mut memory).await?;
+            if let Some(pin) = open_items.staging.create_missing_route_pin(request)?
+                && !processed.has_stored_item()
+            {
+                processed.route_pin = Some(pin);
+                return Ok(());
+            }
             for staged in open_items.staging.items.extract_if(.., |staged| staged.refusal.is_some()) {
                 let StagedItem { item_index, item, is_repairable, refusal, .. } = staged;
                 let Some((cause, error)) = refusal.map(|refusal| *refusal) else { continue };

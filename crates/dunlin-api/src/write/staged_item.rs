@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dunlin_core::Error;
+use dunlin_protocol::WriteCondition;
 use dunlin_router::{ItemAction, WriteItem};
 
 use super::invalid_lines::{InvalidLine, derive_id, is_repairable, repair_id, repair_name};
@@ -34,6 +35,12 @@ impl PipelineStep {
             _ => Self::Named(name.into()),
         }
     }
+}
+
+/// Whether `item` leaves every stored document unchanged.
+pub(super) fn is_append(item: &WriteItem) -> bool {
+    matches!((&item.action, &item.id), (ItemAction::Create, _) | (ItemAction::Index, None))
+        && item.condition == WriteCondition::None
 }
 
 #[derive(Clone)]

@@ -12,13 +12,14 @@ use dunlin_core::{
     Error, ErrorKind, HashMap, MemoryReservation, Result, Timestamp, UsageCounters, format_error,
 };
 use dunlin_pipeline::{PipelineRunner, PipelineSet};
-use dunlin_protocol::{IndexMetadata, WriteCondition};
-use dunlin_router::{ItemAction, TargetName, WriteItem};
+use dunlin_protocol::IndexMetadata;
+use dunlin_router::{TargetName, WriteItem};
 
 use super::invalid_lines::MAX_NAME_BYTES;
 use super::outcomes::Cause;
 use super::pipeline_step::StepRunner;
-use super::staged_item::{PipelineStep, StagedItem};
+use super::staged_item::{PipelineStep, StagedItem, is_append};
+use super::write_index::AppliedPins;
 use crate::index_names::evaluate_name;
 use crate::security::Privileges;
 use crate::transport::Request;
@@ -42,12 +43,6 @@ pub(super) fn create_target(name: &str, auto_create: AutoCreate, now: Timestamp)
         ));
     }
     Ok(TargetName { name: evaluate_name(name, now)?.into_owned(), auto_create })
-}
-
-/// Whether `item` leaves every stored document unchanged.
-pub(super) fn is_append(item: &WriteItem) -> bool {
-    matches!((&item.action, &item.id), (ItemAction::Create, _) | (ItemAction::Index, None))
-        && item.condition == WriteCondition::None
 }
 
 /// Covers the staged items, and the documents that pipelines and repairs produce.
@@ -95,12 +90,13 @@ pub(super) struct Staging {
     indexes: Vec<Resolution>,
     /// By the name that a pipeline or a repair has set.
     new_targets: HashMap<TargetName, Result<usize>>,
+    pins: AppliedPins,
 }
 
 impl Staging {
-    pub fn new(targets: Vec<TargetName>, item_count: usize) -> Self {
+    pub fn new(targets: Vec<TargetName>, item_count: usize, pins: AppliedPins) -> Self {
         let (items, indexes) = (Vec::with_capacity(item_count), vec![None; targets.len()]);
-        Self { items, targets, indexes, new_targets: HashMap::default() }
+        Self { items, targets, indexes, new_targets: HashMap::default(), pins }
     }
 
     /// Replaces each item that is not refused by `stage_item` of its index.
@@ -118,6 +114,16 @@ impl Staging {
         let hash_pipelines =
             |index: &Resolution| Some(index.as_ref()?.as_ref().ok()?.mapping.hash_pipelines());
         self.indexes.iter().map(|index| hash_pipelines(index).unwrap_or(0)).collect()
+    }
+
+    /// The route pin that the sender must have before the items are sent.
+    pub fn create_missing_route_pin(&mut self, request: &Request) -> Result<Option<String>> {
+        let Some(routes) = &mut self.pins.routes else { return Ok(None) };
+        let targets = self.new_targets.values().flatten();
+        let targets = targets.filter_map(|&target| {
+            Some((&self.targets[target], &**self.indexes[target].as_ref()?.as_ref().ok()?))
+        });
+        routes.extend_pin(request, targets)
     }
 
     /// Leaves no item pending.
@@ -173,10 +179,11 @@ impl Staging {
         let (environment, key_id) = (request.api.environment.clone(), request.principal.key_id.clone());
         let tenant = request.get_tenant();
         let job = move || {
-            let start_time = environment.get_monotonic_time();
+            let (start_time, now) = (environment.get_monotonic_time(), environment.get_wall_time());
             let mut step_runner = StepRunner {
                 pipelines: &pipelines,
-                runner: PipelineRunner::new(&pipelines, environment.get_wall_time()),
+                runner: PipelineRunner::new(&pipelines, now),
+                pinned_times: self.pins.routes.as_ref().map(|routes| [routes.time, now]),
                 output: Vec::new(),
                 budget: environment.get_memory_budget(),
                 tenant,
@@ -186,7 +193,12 @@ impl Staging {
                 && let Some(staged) = self.items.get_mut(first_item + counts.item_count)
             {
                 let index = self.indexes[staged.item.target].as_ref().and_then(|index| index.as_ref().ok());
-                let (name, byte_count) = (&self.targets[staged.item.target].name, staged.item.count_bytes());
+                let name = self
+                    .pins
+                    .alias_names
+                    .get(&staged.item.target)
+                    .unwrap_or(&self.targets[staged.item.target].name);
+                let byte_count = staged.item.count_bytes();
                 step_runner.advance_item(staged, name, index.map(|index| index.mapping.get_pipelines()))?;
                 counts.added_bytes += staged.item.count_bytes() as isize - byte_count as isize;
                 (counts.item_count, counts.step_count) =
@@ -254,7 +266,8 @@ impl Staging {
     }
 
     fn authorize_changes(&mut self, request: &Request) {
-        let Self { items, targets, indexes, new_targets } = self;
+        let Self { items, targets, indexes, new_targets, pins } = self;
+        let now = pins.routes.as_ref().map_or_else(|| request.get_wall_time(), |routes| routes.time);
         for staged in items.iter_mut().filter(|staged| staged.refusal.is_none()) {
             let has_new_id = std::mem::take(&mut staged.has_new_id);
             if !has_new_id && staged.new_target.is_none() {
@@ -269,13 +282,21 @@ impl Staging {
                     _ => AutoCreate::Index,
                 };
                 let add_target = |TargetName { name, .. }: &TargetName| {
-                    let target = create_target(name, auto_create, request.get_wall_time())?;
+                    let mut target = create_target(name, auto_create, now)?;
                     request.principal.check_privileges(&target.name, Privileges::CREATE_DOC)?;
                     if targets.len() >= MAX_TARGET_COUNT {
                         return Err(format_error!(
                             LimitExceeded,
                             "the request exceeds the limit of {MAX_TARGET_COUNT} indexes"
                         ));
+                    }
+                    if let Some(pinned_target) =
+                        pins.routes.as_ref().and_then(|routes| routes.targets.get(&target.name))
+                    {
+                        pins.alias_names.insert(
+                            targets.len(),
+                            std::mem::replace(&mut target, pinned_target.clone()).name,
+                        );
                     }
                     targets.push(target);
                     indexes.push(None);

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::client::*;
+use crate::pipelines::put_pipeline;
 use crate::security::{create_key, start_secured_cluster};
 
 #[tokio::test]
@@ -39,4 +40,31 @@ async fn pin_reaches_a_former_write_index_only_while_the_key_may_write_it() {
         (write_index["name"].as_str().unwrap().len(), &write_index["pin"]),
         ("daily-2026".len(), &Value::Null)
     );
+}
+
+#[tokio::test]
+async fn route_pin_fixes_the_indexes_that_a_pipeline_chooses() {
+    let (_cluster, client) = start_secured_cluster().await;
+    let redaction = json!({"remove": {"field": "secret", "if": "ctx._index == 'app'"}});
+    put_pipeline(&client, "redact", json!([redaction])).await;
+    put_pipeline(&client, "route", json!([{"set": {"field": "_index", "copy_from": "target"}}])).await;
+    client
+        .fetch_json("PUT /app-1", json!({"aliases": {"app": {}}, "settings": {"final_pipeline": "redact"}}))
+        .await;
+    client.fetch_json("PUT /entry", json!({"settings": {"default_pipeline": "route"}})).await;
+    let format_line =
+        |target| format!("{}\n{}\n", json!({"create": {"_id": "1"}}), json!({"target": target, "secret": 1}));
+    let bulk = ["app", "<timed-{now{HHmmssSSS}}>"].map(format_line).concat();
+    let send_bulk = async |pin| {
+        client.with_header("x-dunlin-route-pin", pin).fetch_json("POST /entry/_bulk", &bulk).await
+    };
+    let response = send_bulk("none").await;
+    let pin = response["route_pin"].as_str().unwrap();
+    assert_eq!(client.count_documents("*").await, 0);
+    assert_eq!(list_item_statuses(&send_bulk(pin).await), json!([201, 201]));
+    assert_eq!(client.fetch_json("GET /app-1/_source/1", "").await, json!({"target": "app"}));
+
+    client.fetch_json("DELETE /app-1/_alias/app", "").await;
+    client.fetch_json("PUT /app-2", json!({"aliases": {"app": {}}})).await;
+    assert_eq!(list_item_statuses(&send_bulk(pin).await), json!([409, 409]));
 }
