@@ -97,12 +97,15 @@ pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     POST "/_query", READ, BODY, [QUERYING] => esql::serve_query;
     GET|POST "/{index}?/_count", READ, BODY, [DSL, SEARCH, RESOLVE] => search::serve_count;
     POST "/_otlp?/v1/logs", CREATE_DOC, BODY, [CONVERTING] => otlp::serve_logs;
+    POST "/otlp/v1/logs", CREATE_DOC, BODY, [CONVERTING] => otlp::serve_logs;
     POST "/opentelemetry.proto.collector.logs.v1.LogsService/Export", CREATE_DOC, BODY, [] => otlp::serve_grpc_export;
     POST "/loki/api/v1/push", CREATE_DOC, BODY, [CONVERTING] => loki::serve_push;
     POST "/api/prom/push", CREATE_DOC, BODY, [CONVERTING] => loki::serve_push;
     POST "/services/collector/event?/1.0?", CREATE_DOC, BODY, [CONVERTING, CHANNEL, &hec::METADATA_NAMES] => hec::serve_events;
     POST "/services/collector/raw/1.0?", CREATE_DOC, BODY, [CONVERTING, CHANNEL, &hec::METADATA_NAMES] => hec::serve_raw_lines;
     GET "/_ready", Public, NO_BODY, [] => cluster::serve_readiness;
+    // The health check of Vector's Loki sink.
+    GET "/ready", Authenticated, NO_BODY, [] => cluster::serve_readiness;
     GET "/metrics", Public, NO_BODY, [] => metrics::serve_metrics;
     GET "/_ui/{name}?", Public, NO_BODY, [] => web_page::serve_asset;
     GET "/services/collector/health/1.0?", Public, NO_BODY, [] => hec::serve_health;

@@ -74,7 +74,7 @@ pub fn list_endpoints() -> impl Iterator<Item = (&'static str, String, Access)> 
     })
 }
 
-/// Whether a request for `METRICS_PATH` asks for the node's metrics, and not for the index of that name. Elasticsearch
+/// Whether a request for `METRICS_PATH` or `/ready` asks for the node's state, and not for the index of that name. Elasticsearch
 /// clients name JSON first in `Accept`, and OpenSearch clients may omit that header.
 pub(super) fn is_scrape(method: &Method, headers: &HeaderMap) -> bool {
     let get_header = |name| headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
@@ -100,7 +100,7 @@ pub(super) fn find_route<'a>(
             "{type}" => !segment.starts_with('_') && !is_endpoint_name(segment) && !is_foreign_path(segments),
             _ => expected == segment || expected.starts_with('{'),
         });
-        if !is_match || (endpoint.path == METRICS_PATH && !is_scrape(method, headers)) {
+        if !is_match || (matches!(endpoint.path, METRICS_PATH | "/ready") && !is_scrape(method, headers)) {
             continue;
         }
         let methods = endpoint.methods;
@@ -159,13 +159,13 @@ mod tests {
         let has_route =
             |path| find_route(&Method::POST, &HeaderMap::new(), &decode_path(path).unwrap()).is_ok();
         let foreign_paths = "/services/receivers /services/receivers/simple /services/collector/ack /api/v2/logs \
-            /v1/input/key /v1/traces /v1/metrics /v1development/profiles /otlp/v1/logs /loki/api/v1/query \
+            /v1/input/key /v1/traces /v1/metrics /v1development/profiles /otlp/v1/traces /loki/api/v1/query \
             /api/prom/query /log/v1 /intake/v2/events /1/events/app /api/events/raw /insert/jsonline /v0.4/traces";
         for path in foreign_paths.split(' ') {
             assert!(!has_route(path), "{path}");
         }
         let own_paths = "/logs/events /logs/custom /logs/custom/v1 /logs/custom/_bulk /api/events /api/doc/1 \
-            /api/events/_bulk /v1-logs/events /v1/_doc /services/_doc/1 /v1/logs";
+            /api/events/_bulk /v1-logs/events /v1/_doc /services/_doc/1 /v1/logs /otlp/v1/logs";
         for path in own_paths.split(' ') {
             assert!(has_route(path), "{path}");
         }

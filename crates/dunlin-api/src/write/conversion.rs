@@ -14,17 +14,16 @@ use dunlin_core::{
     format_error,
 };
 use dunlin_dsl::json::{DocumentCursor, JsonWriter};
-use http::HeaderValue;
 use jiff::fmt::temporal::DateTimePrinter;
 
 use super::action::{Action, ActionKind};
 use super::plan::{CompletedWrite, WritePlan, check_total_length, estimate_write_memory};
+use super::tenants::IndexPrefix;
 use super::text::{decode_text, measure_decoded_length};
 use crate::transport::Request;
 use crate::transport::server::MAX_INLINE_BYTES;
 
 const PREFIX_HEADER: &str = "x-dunlin-index-prefix";
-pub(super) const TENANT_HEADER: &str = "x-scope-orgid";
 const DEFAULT_PREFIX: &str = "logs-";
 pub(super) const UNKNOWN_SERVICE: &str = "unknown_service";
 /// A conversion that needs less memory is covered only once its plan is executed.
@@ -72,37 +71,15 @@ impl Conversion {
         }
     }
 
-    fn from_request(request: &Request, is_inline: bool) -> Result<Self> {
-        let header = request.head.headers.get(PREFIX_HEADER).map(|value| str::from_utf8(value.as_bytes()));
-        let header = header.transpose().map_err(|error| {
-            format_error!(InvalidArgument, "the header [{PREFIX_HEADER}] is not UTF-8: {error}")
-        })?;
-        Ok(Self {
-            index_prefix: header
-                .or(request.find_parameter("index_prefix"))
-                .unwrap_or(DEFAULT_PREFIX)
-                .to_owned(),
+    fn from_request(request: &Request, index_prefix: &str, is_inline: bool) -> Self {
+        Self {
+            index_prefix: index_prefix.to_owned(),
             budget: Some((request.api.environment.get_memory_budget().clone(), request.get_tenant())),
             repairs_invalid_lines: request.write_policy.repairs_invalid_lines,
             body_bytes: request.body.len(),
             is_inline,
             ..Self::new(request.get_wall_time())
-        })
-    }
-
-    /// Appends the value of `TENANT_HEADER` and a hyphen to the index prefix.
-    pub(super) fn select_tenant(&mut self, header: Option<&HeaderValue>) -> Result<()> {
-        let Some(tenant) = header.map(HeaderValue::as_bytes).filter(|tenant| !tenant.is_empty()) else {
-            return Ok(());
-        };
-        self.index_prefix = format!("{}{}-", self.index_prefix, encode_tenant(tenant));
-        if self.index_prefix.len() < MAX_INDEX_NAME_BYTES {
-            return Ok(());
         }
-        Err(format_error!(
-            InvalidIndexName,
-            "the index prefix and [{TENANT_HEADER}] exceed the limit of {MAX_INDEX_NAME_BYTES} bytes for an index name"
-        ))
     }
 
     pub fn into_plan(self) -> WritePlan {
@@ -187,24 +164,39 @@ impl Conversion {
     }
 }
 
-/// Writes the documents that `convert_body` adds.
+fn read_index_prefix<'a>(request: &'a Request) -> Result<&'a str> {
+    let header = request.head.headers.get(PREFIX_HEADER).map(|value| str::from_utf8(value.as_bytes()));
+    let header = header.transpose().map_err(|error| {
+        format_error!(InvalidArgument, "the header [{PREFIX_HEADER}] is not UTF-8: {error}")
+    })?;
+    Ok(header.or(request.find_parameter("index_prefix")).unwrap_or(DEFAULT_PREFIX))
+}
+
+/// Writes the documents that `convert_body` adds. With `has_services`, it names each index after a service.
 pub(super) async fn write_converted_body(
     request: &Request<'_>,
+    has_services: bool,
     convert_body: impl Fn(Bytes, &mut Conversion) -> Result<()> + Clone + Send + 'static,
 ) -> Result<CompletedWrite> {
+    let prefix_text = read_index_prefix(request)?;
+    let service_prefix = has_services.then(|| IndexPrefix::read_from(request, prefix_text)).transpose()?;
+    let prefix_text = service_prefix.as_ref().map_or(prefix_text, |prefix| &prefix.text);
     let run_conversion = async |job_bytes| {
-        let mut conversion = Conversion::from_request(request, job_bytes <= MAX_INLINE_BYTES)?;
+        let mut conversion = Conversion::from_request(request, prefix_text, job_bytes <= MAX_INLINE_BYTES);
         conversion.reserve_memory()?;
         let (body, convert_body) = (request.body.clone(), convert_body.clone());
         let job = move || convert_body(body, &mut conversion).map(|()| conversion);
         request.run_sized_job(job_bytes, job).await
     };
     // Decoding costs up to eight times as much per byte as splitting a bulk.
-    let conversion = match run_conversion(request.body.len() * 8).await {
+    let mut conversion = match run_conversion(request.body.len() * 8).await {
         Err(error) if error.kind == ErrorKind::Preempted => run_conversion(usize::MAX).await,
         result => result,
-    };
-    conversion?.into_plan().execute(request).await
+    }?;
+    if let Some(prefix) = &service_prefix {
+        prefix.separate_targets(request, conversion.plan.get_targets_mut()).await?;
+    }
+    conversion.into_plan().execute(request).await
 }
 
 pub(super) fn check_document_length(byte_count: usize) -> Result<()> {
@@ -226,21 +218,6 @@ pub(super) fn format_index_name(prefix: &str, name: &str) -> String {
     let mut name = [prefix, &name.to_lowercase().replace(is_special, "_")].concat();
     name.truncate(name.floor_char_boundary(MAX_INDEX_NAME_BYTES));
     name
-}
-
-/// Distinct tenants get distinct names. None has a hyphen, so the pattern `logs-TENANT-*` matches no other tenant.
-fn encode_tenant(tenant: &[u8]) -> String {
-    let escape_bytes = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("={byte:02x}")));
-    let encode_character = |character: char| match character {
-        '-' => "~".to_owned(),
-        '_' | '.' => character.to_string(),
-        _ if character.is_alphanumeric() && character.to_lowercase().eq([character]) => character.to_string(),
-        _ => escape_bytes(character.to_string().as_bytes()),
-    };
-    let chunks = tenant.utf8_chunks();
-    chunks
-        .flat_map(|chunk| chunk.valid().chars().map(encode_character).chain([escape_bytes(chunk.invalid())]))
-        .collect()
 }
 
 pub(super) fn write_time_member(json: &mut JsonWriter, key: &str, time: jiff::Timestamp) {

@@ -19,6 +19,7 @@ mod protobuf_fields;
 mod receipt;
 mod staged_item;
 mod staging;
+pub(crate) mod tenants;
 mod text;
 mod updated_sources;
 pub(crate) mod write_index;

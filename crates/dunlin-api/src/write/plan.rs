@@ -106,6 +106,11 @@ impl WritePlan {
         self.actions.len()
     }
 
+    /// No action may be added after a change.
+    pub(super) fn get_targets_mut(&mut self) -> &mut [TargetName] {
+        &mut self.write.targets
+    }
+
     pub fn list_sources(&self) -> impl Iterator<Item = Bytes> {
         self.write.items.iter().map(|item| item.source.clone())
     }

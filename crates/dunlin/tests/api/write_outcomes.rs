@@ -62,6 +62,7 @@ async fn write_outcomes() {
         applies_requirements_to_a_routed_name,
         lifts_the_step_limit_for_a_sender_that_cannot_split,
         separates_tenants,
+        separates_a_tenant_from_services_with_its_name,
     );
 }
 
@@ -314,4 +315,37 @@ async fn separates_tenants(client: Client) {
     }
     let long_tenant = client.with_header("x-scope-orgid", &"a".repeat(250));
     assert_eq!(send_lines(&long_tenant, Protocol::Loki, "", &["api"]).await.0, 400);
+}
+
+async fn separates_a_tenant_from_services_with_its_name(client: Client) {
+    let client = client.with_header("x-dunlin-index-prefix", "mixed-");
+    let create_sender = async |pattern| {
+        let role = json!({"indices": [{"names": [pattern], "privileges": ["create_doc"]}]});
+        create_key(&client, role, json!({})).await.0
+    };
+    let (gateway, tenant) = (create_sender("mixed-*").await, create_sender("mixed-acme-*").await);
+    tenant.fetch_json("GET /ready", "").await;
+    send_lines(&gateway, Protocol::Loki, "", &["acme-old"]).await;
+    send_lines(&tenant.with_header("x-scope-orgid", "acme"), Protocol::Loki, "", &["api"]).await;
+    for (node_number, protocol) in [(1, Protocol::Loki), (2, Protocol::Otlp), (1, Protocol::Loki)] {
+        send_lines(
+            &gateway.with_node(node_number),
+            protocol,
+            "",
+            &["acme-api", "acme-new-a", "acme-old", "other-api"],
+        )
+        .await;
+    }
+    send_lines(&tenant, Protocol::Loki, "", &["acme-own"]).await;
+    let expected = [
+        "mixed-acme-api",
+        "mixed-acme-old",
+        "mixed-acme-own",
+        "mixed-acme~api",
+        "mixed-acme~new~a",
+        "mixed-other-api",
+    ];
+    let indexes = client.fetch_json("GET /mixed-*", "").await;
+    assert_eq!(std::collections::BTreeSet::from_iter(list_keys(&indexes)), expected.into());
+    assert_eq!(client.count_documents("mixed-acme-api").await, 1);
 }

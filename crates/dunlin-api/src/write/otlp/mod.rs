@@ -23,7 +23,7 @@ use self::messages::{
     ResourceLogs, Scope, Status, Value,
 };
 use super::conversion::{
-    Conversion, TENANT_HEADER, UNKNOWN_SERVICE, check_document_length, convert_epoch_time, format_index_name,
+    Conversion, UNKNOWN_SERVICE, check_document_length, convert_epoch_time, format_index_name,
     write_converted_body, write_time_member,
 };
 use super::text::decode_text;
@@ -76,12 +76,9 @@ async fn store_logs(request: &Request<'_>, is_json: bool) -> Result<Option<Parti
             "the OTLP request exceeds the limit of {MAX_EXPORT_BYTES} bytes"
         ));
     }
-    let tenant = request.head.headers.get(TENANT_HEADER).cloned();
-    let completed = write_converted_body(request, move |body, conversion| {
-        conversion.select_tenant(tenant.as_ref())?;
-        convert_logs(body, is_json, conversion)
-    })
-    .await?;
+    let completed =
+        write_converted_body(request, true, move |body, conversion| convert_logs(body, is_json, conversion))
+            .await?;
     match completed.find_line_failures() {
         // Many exporters do not log a partial success.
         Some(failures) if failures.is_request_blocked() => Err(failures.error),
