@@ -19,7 +19,7 @@ The expectation was PCRE2's JIT with a match limit. But no library's limit stopp
 every start. That is quadratic, so a 16 MiB line would take about a day (extrapolated). A timer cannot interrupt these libraries. PCRE2's callouts could count, but
 its Rust bindings lack them, and they were not measured. `regex` is linear and lacks the features. It was also the slowest on matching lines, which was a surprise.
 
-So `fancy-regex` parses, `regex-syntax` resolves classes, and about 1,000 lines of safe Rust match while counting every instruction and byte. Three things keep that fast:
+So `regex-syntax` resolves classes, and about 1,000 lines of safe Rust match while counting every instruction and byte. Three things keep that fast:
 
 - Each instruction has the set of bytes at which it can match. An alternative that cannot match is never pushed, and a repetition gives nothing back if the next set is disjoint.
 - A repetition of one class is one instruction with one stack frame.
@@ -31,3 +31,21 @@ The cost is 0.4 µs per line against the JIT, and an engine to maintain. A test 
 and a fuzz target compares matches with and without the memoization.
 
 A step limit, unlike a timeout, gives a line the same outcome on every node and under any load. That matters because an item's error must be permanent.
+
+## The parser
+
+0.5.0 parsed both dialects with `fancy-regex`, whose syntax is a third one, and patched the differences that were known. The others skipped redactions:
+`\h` was a hexadecimal digit, `(?U)` swapped greediness, `$` ignored a carriage return and `\z` accepted a newline.
+
+| Option | Result |
+|---|---|
+| Rewrite more escapes before `fancy-regex` parses | Not built. The meaning of `\w`, `.` and `$` depends on the flags in force, so the rewriter would be a parser. |
+| Refuse everything outside a common subset | Not built. `$` and `(?i)` differ, and nearly every redaction has one. |
+| **One parser for both dialects, which resolves flags as it reads** | Chosen: about 900 lines. |
+
+`tests/compat/pipelines/test_patterns.py` compares generated patterns with OpenSearch 3.5, on 12 texts each. The Java dialect differed in 1 of its first 7,000. The grok dialect, written from Oniguruma's manual,
+needed corrections: OpenSearch's Joni refuses `[\w-a]`, does not read `\u0061` as a character, and ignores case in `\p{...}` only within brackets. It also misses
+`a?\Z` after a multibyte character, which was not copied. The JDK keeps the group of `(a)*+` after that alternative has failed, which was not copied either: the generator
+captures nothing inside a lookaround or a repetition. Its texts have no character beyond U+FFFF, since Java's `replaceAll` splits those at an empty match.
+
+A literal `{` and an underscore in a group's name are errors in Java. They stay accepted, since they have one reading, and refusing them would stop stored pipelines that work.

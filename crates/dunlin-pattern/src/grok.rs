@@ -192,12 +192,7 @@ impl<'a> Expansion<'a> {
                 self.open_capture("", name, built_in)?;
                 return Ok(after);
             }
-            // The flag `m` lets a period match a newline.
-            Some(group) => {
-                let after = group.trim_start_matches(['i', 'm', 'x', '-']);
-                self.output.extend(["(?", &group[..group.len() - after.len()].replace('m', "s")]);
-                return Ok(after);
-            }
+            Some(_) => self.output += "(",
         }
         Ok(rest)
     }

@@ -125,3 +125,29 @@ fn dissect_applies_modifiers() {
     );
     assert!(dissect.extract_fields("[12:00]", budget).unwrap().is_none());
 }
+
+#[test]
+fn patterns_have_the_meaning_of_their_dialect() {
+    for (pattern, text, expected) in [
+        (r"(?m)^b: .*$", "a\r\nb: c\r\nd", Some("b: c")),
+        (r"\S+$", "a\r", Some("a")),
+        (r"a\z", "a\n", None),
+        (r"a\h*=\H+", "a \u{a0}=xyz 1", Some("a \u{a0}=xyz")),
+        (r"\v+", "a\r\n", Some("\r\n")),
+        (r"(?U)\w+", "Zürich", Some("Zürich")),
+        ("(?i)é", "É", None),
+        ("(?iu)é", "É", Some("É")),
+        (r#"{"a":(?<user_name>1)}"#, r#"{"a":1}"#, Some(r#"{"a":1}"#)),
+    ] {
+        let (regex, budget) = (Regex::compile(pattern).unwrap(), &mut WorkBudget::from_input_length(0));
+        let range = regex.find_match(text, 0, &mut Captures::default(), budget).unwrap();
+        assert_eq!(range.map(|range| &text[range]), expected, "{pattern}");
+    }
+    for pattern in ["a{2}{2}", "a{,2}", "[[:alpha:]]", r"\y", "(?P<a>b)", &"(".repeat(10_000)] {
+        assert!(Regex::compile(pattern).is_err(), "{pattern:.20}");
+    }
+    assert_eq!(
+        extract_grok_values(r"(?<a>[[:alpha:]]+) (?<b>\h+)", "Zürich 1fg").unwrap().unwrap(),
+        ["a=Zürich", "b=1f"]
+    );
+}

@@ -1,9 +1,5 @@
 //! Sets of characters.
 
-use dunlin_core::{Result, format_error};
-use regex_syntax::ParserBuilder;
-use regex_syntax::hir::{Class, HirKind};
-
 /// A superset of the bytes at which an instruction can match. The last bit also stands for all bytes above ASCII, and
 /// the first for the end of the text.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -42,29 +38,13 @@ pub(super) struct CharacterClass {
 }
 
 impl CharacterClass {
-    /// `pattern` matches one character.
-    pub fn parse(pattern: &str, ignores_case: bool) -> Result<Self> {
-        let create_error = || format_error!(InvalidArgument, "invalid character class [{pattern:.100}]");
-        let mut parser = ParserBuilder::new().case_insensitive(ignores_case).build();
-        let ranges: Vec<_> =
-            match parser.parse(&restrict_to_ascii(pattern)).map_err(|_| create_error())?.kind() {
-                HirKind::Class(Class::Unicode(class)) => {
-                    class.iter().map(|range| (range.start(), range.end())).collect()
-                }
-                HirKind::Class(Class::Bytes(class)) if class.ranges().is_empty() => Vec::new(),
-                HirKind::Literal(literal) => {
-                    let character =
-                        String::from_utf8_lossy(&literal.0).parse().map_err(|_| create_error())?;
-                    vec![(character, character)]
-                }
-                _ => return Err(create_error()),
-            };
+    pub fn new(ranges: Vec<(char, char)>) -> Self {
         let mut class = Self { has_ascii: [false; 256], ranges, first_bytes: ByteSet::default() };
         let bytes = Vec::from_iter((0..128).filter(|&byte| class.contains(char::from(byte))));
         bytes.iter().for_each(|&byte| class.has_ascii[usize::from(byte)] = true);
         let high_byte = class.ranges.last().filter(|range| !range.1.is_ascii()).map(|_| u8::MAX);
         class.first_bytes = ByteSet::from_bytes(bytes.into_iter().chain(high_byte));
-        Ok(class)
+        class
     }
 
     pub fn estimate_memory_bytes(&self) -> usize {
@@ -80,7 +60,7 @@ impl CharacterClass {
         self.ranges.last().map_or(0, |range| range.1.len_utf8())
     }
 
-    fn contains(&self, character: char) -> bool {
+    pub fn contains(&self, character: char) -> bool {
         let index = self.ranges.partition_point(|range| range.1 < character);
         self.ranges.get(index).is_some_and(|range| range.0 <= character)
     }
@@ -112,32 +92,4 @@ impl CharacterClass {
         }
         position
     }
-}
-
-/// Replaces `\d`, `\s`, `\w`, Java's POSIX classes such as `\p{Alpha}`, and their negations by ASCII classes.
-fn restrict_to_ascii(mut pattern: &str) -> String {
-    const POSIX_NAMES: &str =
-        "alnum alpha ascii blank cntrl digit graph lower print punct space upper xdigit";
-    let mut output = String::new();
-    while let Some((before, escaped)) = pattern.split_once('\\') {
-        let (letter, rest) = escaped.split_at(escaped.ceil_char_boundary(1));
-        let find_posix_name = || {
-            let (name, rest) = rest.strip_prefix('{')?.split_once('}')?;
-            Some((POSIX_NAMES.split(' ').find(|known| known.eq_ignore_ascii_case(name))?, rest))
-        };
-        let replacement = match letter {
-            "d" | "D" => Some(("digit", rest)),
-            "s" | "S" => Some(("space", rest)),
-            "w" | "W" => Some(("word", rest)),
-            "p" | "P" => find_posix_name(),
-            _ => None,
-        };
-        let opening = if letter.starts_with(char::is_uppercase) { "[^[:" } else { "[[:" };
-        match replacement {
-            Some((name, _)) => output.extend([before, opening, name, ":]]"]),
-            None => output.extend([before, "\\", letter]),
-        }
-        pattern = replacement.map_or(rest, |(_, rest)| rest);
-    }
-    output + pattern
 }

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use dunlin_core::{HashMap, Result, format_error};
-use fancy_regex::{Assertion, Expr, LookAround};
 
-use super::Dialect;
+use super::assertion::Assertion;
+use super::charge_memory;
 use super::class::{ByteSet, CharacterClass};
+use super::folding::CaseFolding;
 use super::literals::{RequiredLiteral, list_required_literals};
+use super::parse::ParsedPattern;
+use super::syntax::{Expression, Repetition};
 
-const MAX_PROGRAM_BYTES: usize = 8 << 20;
 const MAX_LOOKBEHIND_CHARACTERS: usize = 1_024;
 
 #[derive(Debug)]
@@ -19,7 +21,6 @@ pub(super) struct Program {
     pub group_count: usize,
     /// Two for each group, then those of loops.
     pub slot_count: usize,
-    pub dialect: Dialect,
     pub memory_bytes: usize,
 }
 
@@ -61,7 +62,7 @@ pub(super) enum Operation {
     Assertion(Assertion),
     Backreference {
         group: usize,
-        ignores_case: bool,
+        folding: CaseFolding,
     },
     /// A lookaround for one character.
     Peek {
@@ -97,35 +98,21 @@ enum Memoization {
 
 struct Compiler {
     program: Program,
-    classes: HashMap<(String, bool), Arc<CharacterClass>>,
-    /// By the address of the group's expression, which a repetition compiles several times.
-    group_numbers: HashMap<*const Expr, usize>,
+    /// The classes of repeated literals.
+    classes: HashMap<char, Arc<CharacterClass>>,
 }
 
-pub(super) fn compile_program(root: &Expr, dialect: Dialect) -> Result<Program> {
-    let (mut group_numbers, mut memoization, mut pending) =
-        (HashMap::default(), Memoization::All, vec![root]);
-    while let Some(expression) = pending.pop() {
-        match expression {
-            Expr::Group(_) => drop(group_numbers.insert(&raw const *expression, group_numbers.len() + 1)),
-            Expr::Backref { .. } => memoization = Memoization::None,
-            _ => {}
-        }
-        let first_child = pending.len();
-        pending.extend(expression.children_iter());
-        pending[first_child..].reverse();
-    }
-    let group_count = group_numbers.len();
+pub(super) fn compile_program(pattern: &ParsedPattern) -> Result<Program> {
     let program = Program {
         instructions: Vec::new(),
         required_literals: Vec::new(),
-        group_count,
-        slot_count: 2 * group_count + 2,
-        dialect,
-        memory_bytes: 0,
+        group_count: pattern.group_count,
+        slot_count: 2 * pattern.group_count + 2,
+        memory_bytes: pattern.class_bytes,
     };
-    let mut compiler = Compiler { program, classes: HashMap::default(), group_numbers };
-    compiler.compile_expression(root, memoization)?;
+    let mut compiler = Compiler { program, classes: HashMap::default() };
+    let memoization = if pattern.has_backreference { Memoization::None } else { Memoization::All };
+    compiler.compile_expression(&pattern.root, memoization)?;
     compiler.add_operation(Operation::Match);
     compute_first_bytes(&mut compiler.program.instructions);
     compiler.program.required_literals = list_required_literals(&compiler.program.instructions);
@@ -154,90 +141,71 @@ impl Compiler {
     }
 
     /// `None` unless `expression` matches exactly one character.
-    fn find_class(&mut self, expression: &Expr) -> Result<Option<Arc<CharacterClass>>> {
-        let key = match expression {
-            Expr::Any { newline: true, .. } => ("(?s:.)".to_owned(), false),
-            Expr::Any { .. } if self.program.dialect == Dialect::Java => {
-                (r"[^\n\r\x{85}\x{2028}\x{2029}]".to_owned(), false)
+    fn find_class(&mut self, expression: &Expression) -> Option<Arc<CharacterClass>> {
+        match *expression {
+            Expression::Class(ref class) => Some(class.clone()),
+            Expression::Literal(character) => {
+                let create_class = || {
+                    let class = CharacterClass::new(vec![(character, character)]);
+                    self.program.memory_bytes += class.estimate_memory_bytes();
+                    Arc::new(class)
+                };
+                Some(self.classes.entry(character).or_insert_with(create_class).clone())
             }
-            Expr::Any { .. } => (".".to_owned(), false),
-            Expr::Delegate { inner, casei } => (inner.clone(), *casei),
-            Expr::Literal { val, casei } if val.chars().count() == 1 => (regex_syntax::escape(val), *casei),
-            // The parser reads `\<` and `\>` as assertions, which neither dialect does.
-            Expr::Assertion(Assertion::LeftWordBoundary) => ("<".to_owned(), false),
-            Expr::Assertion(Assertion::RightWordBoundary) => (">".to_owned(), false),
-            _ => return Ok(None),
-        };
-        if !self.classes.contains_key(&key) {
-            let class = CharacterClass::parse(&key.0, key.1)?;
-            self.program.memory_bytes += class.estimate_memory_bytes();
-            self.classes.insert(key.clone(), Arc::new(class));
+            _ => None,
         }
-        Ok(self.classes.get(&key).cloned())
     }
 
-    fn compile_expression(&mut self, expression: &Expr, memoization: Memoization) -> Result<()> {
+    fn compile_expression(&mut self, expression: &Expression, memoization: Memoization) -> Result<()> {
         // The addition also bounds the repetitions of an expression without instructions.
-        self.program.memory_bytes += 8;
-        if self.program.memory_bytes > MAX_PROGRAM_BYTES {
-            return Err(format_error!(
-                LimitExceeded,
-                "the compiled pattern exceeds the limit of {MAX_PROGRAM_BYTES} bytes"
-            ));
-        }
-        let operation = match expression {
-            Expr::Literal { val, casei: false } => Operation::Literal(val.clone().into_bytes()),
-            _ if let Some(class) = self.find_class(expression)? => {
-                Operation::Characters { class, min_count: 1, max_count: 1 }
+        charge_memory(&mut self.program.memory_bytes, 8)?;
+        let operation = match *expression {
+            Expression::Literal(character) => Operation::Literal(character.to_string().into_bytes()),
+            Expression::Class(ref class) => {
+                Operation::Characters { class: class.clone(), min_count: 1, max_count: 1 }
             }
-            Expr::Literal { val, casei } => {
-                let mut literals =
-                    val.chars().map(|character| Expr::Literal { val: character.into(), casei: *casei });
-                return literals.try_for_each(|literal| self.compile_expression(&literal, memoization));
+            Expression::Assertion(assertion) => Operation::Assertion(assertion),
+            Expression::Sequence(ref children) => return self.compile_sequence(children, memoization),
+            Expression::Alternatives(ref children) => {
+                return self.compile_alternatives(children, memoization);
             }
-            Expr::Empty => return Ok(()),
-            Expr::Assertion(assertion) => Operation::Assertion(*assertion),
-            Expr::Concat(children) => return self.compile_sequence(children, memoization),
-            Expr::Alt(children) => return self.compile_alternatives(children, memoization),
-            Expr::Group(child) => {
-                let slot = 2 * self.group_numbers[&&raw const *expression];
-                self.add_operation(Operation::Save { slot });
+            Expression::Group(number, ref child) => {
+                self.add_operation(Operation::Save { slot: 2 * number });
                 self.compile_expression(child, memoization)?;
-                Operation::Save { slot: slot + 1 }
+                Operation::Save { slot: 2 * number + 1 }
             }
-            Expr::Repeat { child, lo, hi, greedy } => {
-                return self.compile_repetition(child, (*lo, *hi), *greedy, memoization);
+            Expression::Repetition(ref child, repetition) => {
+                return self.compile_repetition(child, repetition, memoization);
             }
-            Expr::LookAround(child, kind) => return self.compile_lookaround(child, *kind),
-            Expr::AtomicGroup(child) => return self.compile_subprogram(child, SubprogramKind::Atomic, false),
-            Expr::Backref { group, casei } if (1..=self.program.group_count).contains(group) => {
-                Operation::Backreference { group: *group, ignores_case: *casei }
+            Expression::Lookaround { ref child, is_behind, is_negated } => {
+                return self.compile_lookaround(child, is_behind, is_negated);
             }
-            _ => {
-                return Err(format_error!(
-                    Unsupported,
-                    r"a regular expression cannot have \G, \K, \R, a conditional, recursion or a reference to a missing group"
-                ));
+            Expression::Atomic(ref child) => {
+                return self.compile_subprogram(child, SubprogramKind::Atomic, false);
             }
+            Expression::Backreference { group, folding } => Operation::Backreference { group, folding },
         };
         self.add_operation(operation);
         Ok(())
     }
 
-    fn compile_sequence(&mut self, children: &[Expr], memoization: Memoization) -> Result<()> {
-        fn get_literal(expression: &Expr) -> Option<&str> {
-            if let Expr::Literal { val, casei: false } = expression { Some(val) } else { None }
+    fn compile_sequence(&mut self, children: &[Expression], memoization: Memoization) -> Result<()> {
+        fn get_literal(expression: &Expression) -> Option<char> {
+            if let Expression::Literal(character) = expression { Some(*character) } else { None }
         }
         for run in children.chunk_by(|left, right| get_literal(left).and(get_literal(right)).is_some()) {
-            let val: String = run.iter().filter_map(get_literal).collect();
-            self.program.memory_bytes += val.len();
-            let literal = Expr::Literal { val, casei: false };
-            self.compile_expression(if let [only] = run { only } else { &literal }, memoization)?;
+            if let [only] = run {
+                self.compile_expression(only, memoization)?;
+            } else {
+                let text: String = run.iter().filter_map(get_literal).collect();
+                charge_memory(&mut self.program.memory_bytes, text.len())?;
+                self.add_operation(Operation::Literal(text.into_bytes()));
+            }
         }
         Ok(())
     }
 
-    fn compile_alternatives(&mut self, children: &[Expr], memoization: Memoization) -> Result<()> {
+    fn compile_alternatives(&mut self, children: &[Expression], memoization: Memoization) -> Result<()> {
         let Some((last, others)) = children.split_last() else { return Ok(()) };
         let mut jumps = Vec::new();
         for child in others {
@@ -255,19 +223,13 @@ impl Compiler {
 
     fn compile_repetition(
         &mut self,
-        child: &Expr,
-        (min_count, max_count): (usize, usize),
-        is_greedy: bool,
+        child: &Expression,
+        repetition: Repetition,
         memoization: Memoization,
     ) -> Result<()> {
-        if min_count > max_count {
-            return Err(format_error!(
-                InvalidArgument,
-                "the repetition {{{min_count},{max_count}}} is invalid"
-            ));
-        }
+        let Repetition { min_count, max_count, is_greedy, ends_at_empty_iteration } = repetition;
         let is_unbounded = max_count == usize::MAX;
-        if let Some(class) = self.find_class(child)?.filter(|_| is_greedy || is_unbounded) {
+        if let Some(class) = self.find_class(child).filter(|_| is_greedy || is_unbounded) {
             let max_count = if is_unbounded { min_count } else { max_count };
             if max_count > 0 {
                 self.add_operation(Operation::Characters { class: class.clone(), min_count, max_count });
@@ -280,26 +242,32 @@ impl Compiler {
             }
             return Ok(());
         }
-        (0..min_count).try_for_each(|_| self.compile_expression(child, memoization))?;
-        let mut splits = Vec::new();
-        if is_unbounded {
-            splits.push(self.add_operation(Operation::Match));
-            if measure_width(child).0 > 0 {
-                self.compile_expression(child, memoization.min(Memoization::Greedy))?;
-            } else {
+        let (mut splits, mut empty_checks) = (Vec::new(), Vec::new());
+        let may_be_empty = max_count > 1 && child.measure_width().0 == 0;
+        for iteration in 0..if is_unbounded { min_count + 1 } else { max_count } {
+            let is_loop = is_unbounded && iteration == min_count;
+            if iteration >= min_count {
+                splits.push(self.add_operation(Operation::Match));
+            }
+            if may_be_empty && (is_loop || ends_at_empty_iteration) {
                 let slot = self.allocate_slots(1);
                 self.add_operation(Operation::Save { slot });
                 self.compile_expression(child, Memoization::None)?;
-                self.add_operation(Operation::ExitIfEmpty { slot, exit: self.get_next_index() + 2 });
+                empty_checks.push((self.add_operation(Operation::Match), slot));
+            } else {
+                self.compile_expression(
+                    child,
+                    if is_loop { memoization.min(Memoization::Greedy) } else { memoization },
+                )?;
             }
-            self.add_operation(Operation::Jump(splits[0]));
-        } else {
-            for _ in min_count..max_count {
-                splits.push(self.add_operation(Operation::Match));
-                self.compile_expression(child, memoization)?;
+            if is_loop {
+                self.add_operation(Operation::Jump(splits[0]));
             }
         }
         let exit = self.get_next_index();
+        for (index, slot) in empty_checks {
+            self.replace_operation(index, Operation::ExitIfEmpty { slot, exit });
+        }
         for split in splits {
             let (first, second) = if is_greedy { (split + 1, exit) } else { (exit, split + 1) };
             self.replace_operation(split, Operation::Split(first, second));
@@ -307,14 +275,12 @@ impl Compiler {
         Ok(())
     }
 
-    fn compile_lookaround(&mut self, child: &Expr, kind: LookAround) -> Result<()> {
-        let is_behind = matches!(kind, LookAround::LookBehind | LookAround::LookBehindNeg);
-        let is_negated = matches!(kind, LookAround::LookAheadNeg | LookAround::LookBehindNeg);
-        if let Some(class) = self.find_class(child)? {
+    fn compile_lookaround(&mut self, child: &Expression, is_behind: bool, is_negated: bool) -> Result<()> {
+        if let Some(class) = self.find_class(child) {
             self.add_operation(Operation::Peek { class, is_behind, is_negated });
             return Ok(());
         }
-        let kind = match measure_width(child).1 {
+        let kind = match child.measure_width().1 {
             _ if !is_behind => SubprogramKind::Lookahead,
             width @ ..=MAX_LOOKBEHIND_CHARACTERS => SubprogramKind::Lookbehind(width as u32),
             _ => {
@@ -327,33 +293,17 @@ impl Compiler {
         self.compile_subprogram(child, kind, is_negated)
     }
 
-    fn compile_subprogram(&mut self, child: &Expr, kind: SubprogramKind, is_negated: bool) -> Result<()> {
+    fn compile_subprogram(
+        &mut self,
+        child: &Expression,
+        kind: SubprogramKind,
+        is_negated: bool,
+    ) -> Result<()> {
         let start = self.add_operation(Operation::Match);
         self.compile_expression(child, Memoization::None)?;
         let exit = self.add_operation(Operation::Match) + 1;
         self.replace_operation(start, Operation::Subprogram { kind, is_negated, exit });
         Ok(())
-    }
-}
-
-/// The least and the most characters that `expression` matches.
-fn measure_width(expression: &Expr) -> (usize, usize) {
-    let widths = expression.children_iter().map(measure_width);
-    match expression {
-        Expr::Any { .. }
-        | Expr::Delegate { .. }
-        | Expr::Assertion(Assertion::LeftWordBoundary | Assertion::RightWordBoundary) => (1, 1),
-        Expr::Literal { val, .. } => (val.chars().count(), val.chars().count()),
-        Expr::LookAround(..) => (0, 0),
-        Expr::Backref { .. } => (0, usize::MAX),
-        Expr::Alt(_) => {
-            widths.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1))).unwrap_or_default()
-        }
-        Expr::Repeat { child, lo, hi, .. } => {
-            let (min_width, max_width) = measure_width(child);
-            (min_width.saturating_mul(*lo), max_width.saturating_mul(*hi))
-        }
-        _ => widths.fold((0, 0), |sum, width| (sum.0.saturating_add(width.0), sum.1.saturating_add(width.1))),
     }
 }
 

@@ -1,28 +1,44 @@
-//! A backtracking matcher that counts every step, for the syntax trees of `fancy-regex`. The limits of the libraries
+//! A backtracking matcher that counts every step. The limits of the libraries
 //! that support lookaround do not bound a search. See `journal/regex-engine.md`.
 
+mod assertion;
 mod class;
 mod compile;
+mod folding;
 mod literals;
+mod named_classes;
+mod parse;
 mod search;
+mod syntax;
 
 use std::ops::Range;
 
 use dunlin_core::{HashMap, Result, format_error};
-use fancy_regex::Expr;
 use memchr::memmem::Finder;
 
 use self::compile::{Program, compile_program};
+use self::parse::parse_pattern;
 pub use self::search::Captures;
 use crate::WorkBudget;
 
 pub(crate) const MAX_PATTERN_BYTES: usize = 256 << 10;
+const MAX_PROGRAM_BYTES: usize = 8 << 20;
 
-/// In both, `\d`, `\s` and `\w` match only ASCII.
+fn charge_memory(total_bytes: &mut usize, byte_count: usize) -> Result<()> {
+    *total_bytes += byte_count;
+    if *total_bytes > MAX_PROGRAM_BYTES {
+        return Err(format_error!(
+            LimitExceeded,
+            "the compiled pattern exceeds the limit of {MAX_PROGRAM_BYTES} bytes"
+        ));
+    }
+    Ok(())
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Dialect {
     Java,
-    /// `^` and `$` match at every line, and `\b` treats every letter as part of a word.
+    /// Oniguruma's Ruby syntax.
     Grok,
 }
 
@@ -45,15 +61,8 @@ impl Regex {
                 "the pattern exceeds the limit of {MAX_PATTERN_BYTES} bytes"
             ));
         }
-        let flags = if dialect == Dialect::Grok { "(?m)" } else { "" };
-        let tree = Expr::parse_tree(&format!("{flags}{}", expand_quotations(pattern)))
-            .map_err(|error| format_error!(InvalidArgument, "invalid regular expression: {error}"))?;
-        let group_numbers = tree
-            .named_groups
-            .into_iter()
-            .filter_map(|(name, groups)| Some((name, *groups.first()?)))
-            .collect();
-        Ok(Self { program: compile_program(&tree.expr, dialect)?, group_numbers })
+        let pattern = parse_pattern(pattern, dialect)?;
+        Ok(Self { program: compile_program(&pattern)?, group_numbers: pattern.group_numbers })
     }
 
     /// Without group 0, the whole match.
@@ -100,25 +109,4 @@ impl Regex {
         }
         Ok(())
     }
-}
-
-/// Replaces each `\Q...\E`, which the parser lacks, by its escaped text.
-fn expand_quotations(mut pattern: &str) -> String {
-    let mut output = String::new();
-    while let Some((before, escaped)) = pattern.split_once('\\') {
-        output += before;
-        pattern = match escaped.strip_prefix('Q') {
-            Some(quotation) => {
-                let (text, rest) = quotation.split_once(r"\E").unwrap_or((quotation, ""));
-                regex_syntax::escape_into(text, &mut output);
-                rest
-            }
-            None => {
-                let (character, rest) = escaped.split_at(escaped.ceil_char_boundary(1));
-                output.extend(["\\", character]);
-                rest
-            }
-        };
-    }
-    output + pattern
 }

@@ -5,10 +5,10 @@
 use std::ops::Range;
 
 use dunlin_core::{Result, format_error};
-use fancy_regex::Assertion;
 
-use super::Dialect;
+use super::assertion::Assertion;
 use super::compile::{Instruction, Operation, Program, SubprogramKind};
+use super::folding::CaseFolding;
 use super::literals::RequiredLiteral;
 use crate::WorkBudget;
 
@@ -56,7 +56,6 @@ enum Frame {
 
 struct Search<'a> {
     instructions: &'a [Instruction],
-    dialect: Dialect,
     text: &'a str,
     captures: &'a mut Captures,
     step_count: usize,
@@ -72,7 +71,7 @@ pub(super) fn find_match(
     captures: &mut Captures,
     budget: &mut WorkBudget,
 ) -> Result<Option<Range<usize>>> {
-    let Program { ref instructions, dialect, slot_count, .. } = *program;
+    let Program { ref instructions, slot_count, .. } = *program;
     if text.len() >= UNSET as usize {
         return Err(format_error!(LimitExceeded, "a searched text must be shorter than 4 GiB"));
     }
@@ -80,7 +79,7 @@ pub(super) fn find_match(
     captures.slots.clear();
     captures.slots.resize(slot_count, UNSET);
     let step_limit = budget.count_remaining_steps();
-    let mut search = Search { instructions, dialect, text, captures, step_count: slot_count / 8, step_limit };
+    let mut search = Search { instructions, text, captures, step_count: slot_count / 8, step_limit };
     let result = search.find_first_match(start, program.required_literals.first());
     budget.charge_steps(search.step_count)?;
     result.map_err(|LimitReached| {
@@ -95,7 +94,7 @@ impl Search<'_> {
         literal: Option<&RequiredLiteral>,
     ) -> Result<Option<Range<usize>>, LimitReached> {
         let is_anchored =
-            matches!(self.instructions[0].operation, Operation::Assertion(Assertion::StartText));
+            matches!(self.instructions[0].operation, Operation::Assertion(Assertion::TextStart));
         let Some(RequiredLiteral { finder, max_offset }) = literal.filter(|_| !is_anchored) else {
             return self.try_starts(first_start..if is_anchored { 1 } else { self.text.len() + 1 });
         };
@@ -219,10 +218,10 @@ impl Search<'_> {
                     index = if self.captures.slots[slot] == position as u32 { exit } else { index };
                     continue;
                 }
-                Operation::Assertion(assertion) => self.is_satisfied(assertion, position).then_some(position),
-                Operation::Backreference { group, ignores_case } => {
-                    self.skip_group_text(group, ignores_case, position)
+                Operation::Assertion(assertion) => {
+                    assertion.is_satisfied(text, position, &mut self.step_count).then_some(position)
                 }
+                Operation::Backreference { group, folding } => self.skip_group_text(group, folding, position),
                 Operation::Peek { ref class, is_behind, is_negated } => {
                     let start = position.checked_sub(usize::from(is_behind));
                     let end =
@@ -327,35 +326,14 @@ impl Search<'_> {
         Ok(None)
     }
 
-    fn skip_group_text(&mut self, group: usize, ignores_case: bool, position: usize) -> Option<usize> {
-        let expected = &self.text[self.captures.get_range(group)?];
-        let actual = self.text.get(position..position + expected.len())?;
+    fn skip_group_text(&mut self, group: usize, folding: CaseFolding, position: usize) -> Option<usize> {
+        let (expected, mut rest) =
+            (&self.text[self.captures.get_range(group)?], self.text[position..].chars());
         self.step_count += expected.len();
-        (actual == expected || ignores_case && actual.eq_ignore_ascii_case(expected))
-            .then_some(position + expected.len())
-    }
-
-    fn is_satisfied(&self, assertion: Assertion, position: usize) -> bool {
-        let (before, after) = self.text.split_at(position);
-        let is_word = |character: char| {
-            character.is_ascii_alphanumeric()
-                || character == '_'
-                || !character.is_ascii() && self.dialect == Dialect::Grok && character.is_alphanumeric()
+        let is_next = |expected: char| {
+            rest.next()
+                .is_some_and(|actual| folding.fold_character(actual) == folding.fold_character(expected))
         };
-        match assertion {
-            Assertion::StartText => before.is_empty(),
-            Assertion::EndText if self.dialect == Dialect::Grok => after.is_empty(),
-            Assertion::EndText | Assertion::EndTextIgnoreTrailingNewlines { .. } => {
-                matches!(after, "" | "\n" | "\r\n")
-            }
-            Assertion::StartLine { .. } | Assertion::StartLineOniguruma { .. } => {
-                before.is_empty() || before.ends_with('\n') && !after.is_empty()
-            }
-            Assertion::EndLine { .. } => after.is_empty() || after.starts_with('\n'),
-            Assertion::WordBoundary => before.ends_with(is_word) != after.starts_with(is_word),
-            Assertion::NotWordBoundary => before.ends_with(is_word) == after.starts_with(is_word),
-            Assertion::LeftWordBoundary | Assertion::LeftWordHalfBoundary => !before.ends_with(is_word),
-            Assertion::RightWordBoundary | Assertion::RightWordHalfBoundary => !after.starts_with(is_word),
-        }
+        expected.chars().all(is_next).then(|| self.text.len() - rest.as_str().len())
     }
 }

@@ -1,0 +1,127 @@
+//! Classes in brackets, such as `[a-z&&[^x]]`.
+
+use dunlin_core::Result;
+use regex_syntax::hir::ClassUnicode;
+
+use super::escapes::Escape;
+use super::{Parser, WHITESPACE, create_range};
+use crate::regex::Dialect;
+use crate::regex::folding::CaseFolding;
+use crate::regex::named_classes::find_posix_class;
+
+impl<'a> Parser<'a> {
+    /// Follows the opening bracket.
+    pub(super) fn parse_brackets(&mut self) -> Result<ClassUnicode> {
+        self.parse_nested_brackets(true)
+    }
+
+    fn parse_nested_brackets(&mut self, is_outermost: bool) -> Result<ClassUnicode> {
+        let is_negated = self.take_prefix("^");
+        let mut set = self.parse_union(true)?;
+        while self.take_prefix("&&") {
+            set.intersect(&self.parse_union(false)?);
+        }
+        self.take_character()?;
+        // Java ignores case in each member, and grok in the whole class.
+        if is_outermost && self.dialect == Dialect::Grok {
+            set = self.get_folding().expand_set(set);
+        }
+        if is_negated {
+            set.negate();
+        }
+        self.charge_set(set)
+    }
+
+    /// Stops before `&&` or the closing bracket.
+    fn parse_union(&mut self, is_first_operand: bool) -> Result<ClassUnicode> {
+        let (mut ranges, mut member_count) = (Vec::new(), 0);
+        while !self.rest.starts_with("&&")
+            && (!self.rest.starts_with(']') || is_first_operand && member_count == 0)
+        {
+            if !is_first_operand && self.rest.starts_with('&') {
+                return Err(self.create_unsupported_error("an unescaped [&] after [&&]"));
+            }
+            let member = self.parse_member()?;
+            ranges.extend(self.charge_set(member)?.iter());
+            member_count += 1;
+        }
+        if member_count == 0 {
+            return Err(self.create_unsupported_error("[&&] without two operands"));
+        }
+        Ok(ClassUnicode::new(ranges))
+    }
+
+    /// The name in `[:name:]`, whose opening bracket has been taken.
+    fn take_posix_name(&mut self) -> Option<&'a str> {
+        let inner = self.rest.strip_prefix(':')?;
+        let (name, rest) =
+            inner.split_at(inner.find(|letter: char| !letter.is_ascii_alphabetic() && letter != '^')?);
+        self.rest = rest.strip_prefix(":]")?;
+        Some(name)
+    }
+
+    /// Follows its opening bracket.
+    fn parse_posix_class(&mut self) -> Result<Option<ClassUnicode>> {
+        let Some(name) = self.take_posix_name() else { return Ok(None) };
+        // Java would match the letters of the name.
+        let set = find_posix_class(name.strip_prefix('^').unwrap_or(name))
+            .filter(|_| self.dialect == Dialect::Grok);
+        let mut set =
+            set.ok_or_else(|| self.create_unsupported_error(format_args!("the class [:{name:.100}:]")))?;
+        if name.starts_with('^') {
+            set.negate();
+        }
+        Ok(Some(set))
+    }
+
+    fn parse_member(&mut self) -> Result<ClassUnicode> {
+        let is_java = self.dialect == Dialect::Java;
+        let folding = if is_java { self.get_folding() } else { CaseFolding::None };
+        let start = match self.take_prefix("[") {
+            true if let Some(set) = self.parse_posix_class()? => Escape::Set(set),
+            true => return self.run_nested(|parser| parser.parse_nested_brackets(false)),
+            false => self.parse_range_end()?,
+        };
+        let is_range = self.rest.strip_prefix('-').is_some_and(|rest| match rest.as_bytes() {
+            [b']', ..] => false,
+            [b'[', ..] => !is_java,
+            [b'&', b'&', ..] => is_java,
+            _ => true,
+        });
+        let first = match start {
+            Escape::Character(first) if is_range => first,
+            Escape::Character(character) => return Ok(folding.expand_character(character)),
+            Escape::Set(_) if is_range && !is_java => {
+                return Err(self.create_error("a range starts with a class"));
+            }
+            Escape::Set(set) => return Ok(set),
+        };
+        self.take_character()?;
+        if self.rest.starts_with('[') {
+            return Err(self.create_unsupported_error("a range that ends with an unescaped bracket"));
+        }
+        match self.parse_range_end()? {
+            Escape::Character(last) if first <= last => Ok(folding.expand_set(create_range(first, last))),
+            _ => Err(self.create_error("the range is invalid")),
+        }
+    }
+
+    fn parse_range_end(&mut self) -> Result<Escape> {
+        let is_java = self.dialect == Dialect::Java;
+        match self.take_character()? {
+            '\\' if !is_java && self.take_prefix("b") => Ok(Escape::Character('\x08')),
+            '\\' if self.rest.starts_with("v-") && self.take_prefix("v") => Ok(Escape::Character('\x0b')),
+            '\\' => self.parse_escape(),
+            // Java would ignore it, unlike most other engines.
+            character
+                if is_java
+                    && self.flags.has_comments
+                    && (WHITESPACE.contains(&character) || character == '#') =>
+            {
+                Err(self
+                    .create_unsupported_error("unescaped whitespace or [#] in a class under the flag [x]"))
+            }
+            character => Ok(Escape::Character(character)),
+        }
+    }
+}
