@@ -10,6 +10,7 @@ use dunlin_core::{Error, Result, format_error};
 use dunlin_json::JsonWriter;
 use dunlin_pattern::{Captures, WorkBudget};
 
+use crate::dotted_keys::{Location, find_dotted_field};
 use crate::path::{Path, Root};
 use crate::value::{Value, create_depth_error, store_text};
 
@@ -37,6 +38,25 @@ pub(crate) struct Document<'a> {
     pub uncopied_fields: Vec<&'a str>,
     pub is_source_changed: bool,
     pub added_bytes: usize,
+}
+
+/// What happens to a field that exists.
+#[derive(Clone, Copy)]
+pub(crate) enum Insertion {
+    Replace,
+    Append,
+}
+
+impl Insertion {
+    /// Returns whether `target` has changed.
+    fn apply_to<'a>(self, target: &mut Value<'a>, value: Value<'a>) -> bool {
+        match self {
+            Self::Replace if *target == value => return false,
+            Self::Replace => *target = value,
+            Self::Append => target.append_values(value),
+        }
+        true
+    }
 }
 
 pub(crate) fn check_length(byte_count: usize) -> Result<()> {
@@ -73,11 +93,7 @@ fn find_child_index(parent: &Value, key: &str, budget: &mut WorkBudget) -> Resul
 }
 
 fn get_child<'a, 'b>(parent: &'b mut Value<'a>, index: Option<usize>) -> Option<&'b mut Value<'a>> {
-    match parent {
-        Value::Object(members) => Some(&mut members.get_mut(index?)?.1),
-        Value::Array(elements) => elements.get_mut(index?),
-        _ => None,
-    }
+    parent.get_descendant(&[index?])
 }
 
 fn find_descendant<'a, 'b>(
@@ -95,23 +111,29 @@ fn find_descendant<'a, 'b>(
 }
 
 impl<'a> Document<'a> {
-    pub fn find_value(&mut self, path: Path) -> Result<Option<&Value<'a>>> {
-        Ok(find_descendant(&mut self.roots[path.root as usize], path, self.budget)?.map(|value| &*value))
+    fn find_dotted_location(&mut self, path: Path) -> Result<Option<Location>> {
+        find_dotted_field(&mut self.roots[path.root as usize], path.keys, self.budget)
     }
 
-    /// In a template, `name` may also be one key with periods.
-    pub fn find_variable(&mut self, name: &str) -> Result<Option<&Value<'a>>> {
-        match find_child_index(&self.roots[Root::Source as usize], name, self.budget)? {
-            index @ Some(_) if !name.starts_with('_') => {
-                Ok(get_child(&mut self.roots[Root::Source as usize], index).map(|value| &*value))
+    pub fn find_value(&mut self, path: Path) -> Result<Option<&Value<'a>>> {
+        match self.find_dotted_location(path)? {
+            Some(location) => {
+                Ok(self.roots[path.root as usize].get_descendant(&location).map(|value| &*value))
             }
-            _ => self.find_value(Path::parse(name)),
+            None => self.find_nested_value(path),
         }
+    }
+
+    /// Each period of `path` separates two keys.
+    pub fn find_nested_value(&mut self, path: Path) -> Result<Option<&Value<'a>>> {
+        Ok(find_descendant(&mut self.roots[path.root as usize], path, self.budget)?.map(|value| &*value))
     }
 
     /// Whether `name` is missing here, although the stored document may have it.
     pub fn is_unknown_variable(&mut self, name: &str) -> Result<bool> {
-        Ok(self.is_partial && Path::parse(name).root == Root::Source && self.find_variable(name)?.is_none())
+        Ok(self.is_partial
+            && Path::parse(name).root == Root::Source
+            && self.find_value(Path::parse(name))?.is_none())
     }
 
     pub fn copy_value(&mut self, path: Path) -> Result<Option<Value<'a>>> {
@@ -139,22 +161,36 @@ impl<'a> Document<'a> {
 
     /// Creates the missing objects above `path`.
     pub fn set_value(&mut self, path: Path<'a>, value: Value<'a>) -> Result<()> {
-        self.insert_value(path, value, |earlier, value| *earlier = value)
+        self.insert_value(path, value, Insertion::Replace)
     }
 
-    /// As [`Self::set_value`], but calls `combine` if the field exists.
-    pub fn insert_value(
+    pub fn insert_value(&mut self, path: Path<'a>, value: Value<'a>, insertion: Insertion) -> Result<()> {
+        let Some(location) = self.find_dotted_location(path)? else {
+            return self.insert_nested_value(path, value, insertion);
+        };
+        let (byte_count, depth) = value.measure_size();
+        self.record_addition(byte_count)?;
+        if depth + location.len() > MAX_DOCUMENT_DEPTH {
+            return Err(create_depth_error());
+        }
+        let target = self.roots[path.root as usize].get_descendant(&location);
+        let is_changed = target.is_some_and(|target| insertion.apply_to(target, value));
+        self.is_source_changed |= is_changed && path.root == Root::Source;
+        Ok(())
+    }
+
+    /// Each period of `path` separates two keys.
+    pub fn insert_nested_value(
         &mut self,
         path: Path<'a>,
         value: Value<'a>,
-        combine: impl FnOnce(&mut Value<'a>, Value<'a>),
+        insertion: Insertion,
     ) -> Result<()> {
         let (byte_count, mut depth) = value.measure_size();
         self.record_addition(byte_count + path.keys.len() + size_of::<Value>())?;
         if path.keys.is_empty() {
             return Err(create_field_error(path, "has an empty name"));
         }
-        self.is_source_changed |= path.root == Root::Source;
         let (mut target, mut is_new) = (&mut self.roots[path.root as usize], false);
         for key in path.list_keys() {
             depth += 1;
@@ -170,15 +206,16 @@ impl<'a> Document<'a> {
                 create_field_error(path, "cannot be set, since its parent is not an object")
             })?;
         }
-        if is_new {
-            *target = value
-        } else {
-            combine(target, value)
-        }
+        let is_changed = if is_new { Insertion::Replace } else { insertion }.apply_to(target, value);
+        self.is_source_changed |= (is_new || is_changed) && path.root == Root::Source;
         Ok(())
     }
 
     pub fn remove_value(&mut self, path: Path) -> Result<Option<Value<'a>>> {
+        if let Some(location) = self.find_dotted_location(path)? {
+            self.is_source_changed |= path.root == Root::Source;
+            return Ok(self.roots[path.root as usize].remove_descendant(&location));
+        }
         match path.keys.rsplit_once('.') {
             Some((keys, key)) => self.remove_child(path.root, Some(Path { keys, ..path }), key),
             None => self.remove_child(path.root, None, path.keys),
@@ -194,13 +231,10 @@ impl<'a> Document<'a> {
         };
         let Some(parent) = parent else { return Ok(None) };
         self.budget.charge_steps(parent.count_children())?;
-        let value = match (find_child_index(parent, key, self.budget)?, parent) {
-            (Some(index), Value::Object(members)) => members.remove(index).1,
-            (Some(index), Value::Array(elements)) => elements.remove(index),
-            _ => return Ok(None),
-        };
-        self.is_source_changed |= root == Root::Source;
-        Ok(Some(value))
+        let value =
+            find_child_index(parent, key, self.budget)?.and_then(|index| parent.remove_descendant(&[index]));
+        self.is_source_changed |= root == Root::Source && value.is_some();
+        Ok(value)
     }
 
     /// Sets the field, or with `None` removes it. Returns its earlier value.

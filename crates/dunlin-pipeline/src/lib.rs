@@ -5,6 +5,7 @@
 
 mod condition;
 mod document;
+mod dotted_keys;
 mod path;
 mod pipeline;
 mod processors;

@@ -1,4 +1,4 @@
-//! Dotted field names. As in Elasticsearch, a period always separates two keys, and a number selects an array's element.
+//! Dotted field names. A number selects an array's element.
 
 use dunlin_core::Result;
 use dunlin_json::Node;

@@ -81,6 +81,9 @@ impl From<Error> for Interruption<'_> {
     }
 }
 
+/// The result of some processors, and the final values of the fields that were set for them.
+type FieldRun<'a, const COUNT: usize> = (Result<(), Interruption<'a>>, [Option<Value<'a>>; COUNT]);
+
 struct Execution<'a> {
     document: Document<'a>,
     kind: DocumentKind,
@@ -159,7 +162,7 @@ impl<'a> PipelineRunner<'a> {
         self.arena.reset();
         self.step_count += source.len();
         let (arena, mut budget) = (&self.arena, WorkBudget::from_input_length(source.len()));
-        let source @ Value::Object(_) = Value::parse(source, arena)? else {
+        let source @ Value::Object(_) = Value::parse(source, arena, false)? else {
             return Err(format_error!(InvalidDocument, "the document is not a JSON object"));
         };
         let texts = [("_index", Some(&metadata.index)), ("_id", metadata.id.as_ref())];
@@ -237,7 +240,30 @@ impl<'a> Execution<'a> {
             .into());
         }
         self.depth += 1;
-        let result = processors.iter().try_for_each(|processor| match self.run_processor(processor) {
+        let result = processors.iter().try_for_each(|processor| match self.evaluate_condition(processor) {
+            Ok(true) => self.run_with_handlers(processor),
+            Ok(false) => Ok(self.record_status(processor, TraceStatus::Skipped)?),
+            // The processor's own handlers do not catch it, which would skip a redaction.
+            Err(error) => {
+                self.record_status(processor, TraceStatus::Failed(error.clone()))?;
+                Err(Interruption::Failure(error, Some(processor)))
+            }
+        });
+        self.depth -= 1;
+        result
+    }
+
+    fn evaluate_condition(&mut self, processor: &'a Processor) -> Result<bool> {
+        self.document.budget.charge_steps(STEPS_PER_PROCESSOR)?;
+        match (&processor.operation, &processor.condition) {
+            (Operation::Drop, _) if self.kind == DocumentKind::Partial => Ok(false),
+            (_, Some(condition)) => condition.is_satisfied(&mut self.document),
+            (_, None) => Ok(true),
+        }
+    }
+
+    fn run_with_handlers(&mut self, processor: &'a Processor) -> Result<(), Interruption<'a>> {
+        match self.run_processor(processor) {
             Err(Interruption::Failure(error, origin)) => {
                 let is_ignored = processor.ignores_failure && is_catchable(&error);
                 if origin.is_none() {
@@ -254,9 +280,7 @@ impl<'a> Execution<'a> {
                 }
             }
             result => result,
-        });
-        self.depth -= 1;
-        result
+        }
     }
 
     fn handle_failure(
@@ -275,18 +299,18 @@ impl<'a> Execution<'a> {
                     ("_ingest.on_failure_pipeline", Some(&origin.pipeline_name)),
                 ];
                 let fields = fields.map(|(name, text)| (name, text.map_or(Value::Null, Value::String)));
-                self.run_with_fields(handlers, fields).map(drop)
+                self.run_with_fields(handlers, fields)?.0
             }
             result => result,
         }
     }
 
-    /// Sets `fields` while `processors` run, and returns their final values.
+    /// Sets `fields` while `processors` run, and returns their final values, after a failure too.
     fn run_with_fields<const COUNT: usize>(
         &mut self,
         processors: &'a [Processor],
         fields: [(&'a str, Value<'a>); COUNT],
-    ) -> Result<[Option<Value<'a>>; COUNT], Interruption<'a>> {
+    ) -> Result<FieldRun<'a, COUNT>> {
         let mut fields = fields.map(|(name, value)| (Path::parse(name), Some(value)));
         let mut swap_values = |document: &mut Document<'a>| {
             fields.iter_mut().try_for_each(|(path, value)| {
@@ -296,20 +320,11 @@ impl<'a> Execution<'a> {
         swap_values(&mut self.document)?;
         let result = self.run_processors(processors);
         swap_values(&mut self.document)?;
-        result.map(|()| fields.map(|(_, value)| value))
+        Ok((result, fields.map(|(_, value)| value)))
     }
 
     fn run_processor(&mut self, processor: &'a Processor) -> Result<(), Interruption<'a>> {
         let document = &mut self.document;
-        document.budget.charge_steps(STEPS_PER_PROCESSOR)?;
-        let is_applicable = match (&processor.operation, &processor.condition) {
-            (Operation::Drop, _) if self.kind == DocumentKind::Partial => false,
-            (_, Some(condition)) => condition.is_satisfied(document)?,
-            (_, None) => true,
-        };
-        if !is_applicable {
-            return Ok(self.record_status(processor, TraceStatus::Skipped)?);
-        }
         match &processor.operation {
             Operation::Transform(transform) => match transform.transform_document(document) {
                 Err(error)
@@ -366,18 +381,31 @@ impl<'a> Execution<'a> {
         processors: &'a [Processor],
     ) -> Result<(), Interruption<'a>> {
         let Some((path, mut collection)) = source.copy_value(&mut self.document)? else { return Ok(()) };
+        // The elements before a failure keep their changes, which may be redactions.
+        let mut result = Ok(());
         match &mut collection {
             Value::Array(elements) => {
                 for element in elements {
-                    let [value] =
+                    let value;
+                    (result, [value]) =
                         self.run_with_fields(processors, [("_ingest._value", std::mem::take(element))])?;
                     *element = value.unwrap_or_default();
+                    if result.is_err() {
+                        break;
+                    }
                 }
             }
             Value::Object(members) => {
                 for (key, value) in std::mem::take(members) {
-                    let fields = [("_ingest._key", Value::String(key)), ("_ingest._value", value)];
-                    if let [Some(Value::String(key)), value] = self.run_with_fields(processors, fields)?
+                    let mut values = [Some(Value::String(key)), Some(value)];
+                    if result.is_ok() {
+                        let [key, value] = values.map(Option::unwrap_or_default);
+                        (result, values) = self.run_with_fields(
+                            processors,
+                            [("_ingest._key", key), ("_ingest._value", value)],
+                        )?;
+                    }
+                    if let [Some(Value::String(key)), value] = values
                         && !key.is_empty()
                     {
                         self.document.budget.charge_steps(members.len())?;
@@ -388,7 +416,8 @@ impl<'a> Execution<'a> {
             }
             _ => return Err(create_field_error(path, "is neither an array nor an object").into()),
         }
-        Ok(self.document.set_value(path, collection)?)
+        self.document.set_value(path, collection)?;
+        result
     }
 
     #[inline]

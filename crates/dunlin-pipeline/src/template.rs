@@ -6,6 +6,7 @@ use dunlin_core::Result;
 use dunlin_json::{JsonWriter, Node};
 
 use crate::document::{Document, create_unknown_field_error};
+use crate::path::Path;
 use crate::value::Value;
 
 #[derive(Clone, Debug)]
@@ -69,7 +70,7 @@ impl Template {
             if document.is_unknown_variable(name)? {
                 return Err(create_unknown_field_error(name));
             }
-            let text = match document.find_variable(name)? {
+            let text = match document.find_value(Path::parse(name))? {
                 None | Some(Value::Null) => continue,
                 Some(Value::Array(elements)) => {
                     let entries =

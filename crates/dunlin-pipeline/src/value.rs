@@ -32,14 +32,20 @@ pub(crate) fn create_depth_error() -> Error {
 }
 
 impl<'a> Value<'a> {
-    pub fn parse(json: &'a [u8], arena: &'a Bump) -> Result<Self> {
+    /// With `keeps_last_value`, a repeated key has only that. Otherwise it has all its values.
+    pub fn parse(json: &'a [u8], arena: &'a Bump, keeps_last_value: bool) -> Result<Self> {
         serde_json::from_slice::<serde::de::IgnoredAny>(json)
             .map_err(|error| format_error!(InvalidDocument, "invalid JSON: {error}"))?;
         let cursor = DocumentCursor::new(json).map_err(|_| format_error!(InvalidDocument, "invalid UTF-8"));
-        Self::read_from(&mut cursor?, arena, 0)
+        Self::read_from(&mut cursor?, arena, keeps_last_value, 0)
     }
 
-    fn read_from(cursor: &mut DocumentCursor<'a>, arena: &'a Bump, depth: usize) -> Result<Self> {
+    fn read_from(
+        cursor: &mut DocumentCursor<'a>,
+        arena: &'a Bump,
+        keeps_last_value: bool,
+        depth: usize,
+    ) -> Result<Self> {
         let read_string = |cursor: &mut DocumentCursor<'a>| store_text(arena, cursor.read_string());
         check_step(1)?;
         Ok(match cursor.peek_byte() {
@@ -49,7 +55,8 @@ impl<'a> Value<'a> {
                 let (mut members, mut member_indexes) = (Members::new(), HashMap::default());
                 cursor.enter_container();
                 while cursor.has_next_entry() {
-                    let (key, value) = (read_string(cursor), Self::read_from(cursor, arena, depth + 1)?);
+                    let (key, value) =
+                        (read_string(cursor), Self::read_from(cursor, arena, keeps_last_value, depth + 1)?);
                     let scanned_index =
                         members.iter().take(MAX_SCANNED_MEMBER_COUNT).position(|member| member.0 == key);
                     let index = scanned_index.unwrap_or_else(|| match members.len() {
@@ -57,6 +64,7 @@ impl<'a> Value<'a> {
                         length => *member_indexes.entry(key).or_insert(length),
                     });
                     match members.get_mut(index) {
+                        Some((_, earlier)) if keeps_last_value => *earlier = value,
                         // Only the last one is the line's time.
                         Some(("@timestamp", earlier)) if depth == 0 => *earlier = value,
                         // A processor must see every value of a repeated key.
@@ -70,7 +78,7 @@ impl<'a> Value<'a> {
                 let mut elements = Vec::new();
                 cursor.enter_container();
                 while cursor.has_next_entry() {
-                    elements.push(Self::read_from(cursor, arena, depth + 1)?);
+                    elements.push(Self::read_from(cursor, arena, keeps_last_value, depth + 1)?);
                 }
                 Self::Array(elements)
             }
@@ -122,6 +130,25 @@ impl<'a> Value<'a> {
 
     pub fn list_elements(&self) -> &[Self] {
         if let Self::Array(elements) = self { elements } else { std::slice::from_ref(self) }
+    }
+
+    /// `indexes` has that of a member or an element at each level.
+    #[inline]
+    pub fn get_descendant(&mut self, indexes: &[usize]) -> Option<&mut Self> {
+        indexes.iter().try_fold(self, |parent, &index| match parent {
+            Self::Object(members) => Some(&mut members.get_mut(index)?.1),
+            Self::Array(elements) => elements.get_mut(index),
+            _ => None,
+        })
+    }
+
+    pub fn remove_descendant(&mut self, indexes: &[usize]) -> Option<Self> {
+        let (&index, parent_indexes) = indexes.split_last()?;
+        match self.get_descendant(parent_indexes).filter(|parent| index < parent.count_children())? {
+            Self::Object(members) => Some(members.remove(index).1),
+            Self::Array(elements) => Some(elements.remove(index)),
+            _ => None,
+        }
     }
 
     /// The members or elements.

@@ -111,3 +111,53 @@ fn uri_parts_splits_absolute_and_relative_references() {
     }
     assert_eq!([split_uri("not a uri"), split_uri("http://a:b/")], [None, None]);
 }
+
+#[test]
+fn redactions_reach_every_value_that_they_name() {
+    let remove_secret = json!({"remove": {"field": "a.b.c", "ignore_missing": true}});
+    let mask_secret = json!({"gsub": {"field": "a.b.c", "pattern": "secret", "replacement": "*"}});
+    let remove_in_elements = json!({"foreach": {"field": "a.b", "ignore_failure": true,
+        "processor": {"remove": {"field": "_ingest._value.c"}}}});
+    for (processor, source, expected) in [
+        (&remove_secret, r#"{"a":{"b":1,"b.c":"secret"}}"#, r#"{"a":{"b":1}}"#),
+        (
+            &remove_secret,
+            r#"{"a.b.c":1,"a":{"b":{"c":2},"b.c":3},"a.b":{"c":4},"a.b.cd":5}"#,
+            r#"{"a":{"b":{}},"a.b":{},"a.b.cd":5}"#,
+        ),
+        (&mask_secret, r#"{"a.b":{"c":"secret"}}"#, r#"{"a.b":{"c":"*"}}"#),
+        (&mask_secret, r#"{"a.b.c":"secret 1","a":{"b.c":"secret 2"}}"#, r#"{"a.b.c":["* 1","* 2"],"a":{}}"#),
+        (&mask_secret, r#"{"a": {"b": {"c": "caf\u00e9"}}, "d": 1, "d": 2}"#, ""),
+        (&json!({"set": {"field": "a.b", "value": "*"}}), r#"{"a.b":"secret"}"#, r#"{"a.b":"*"}"#),
+        (&json!({"set": {"field": "a.b", "value": 2, "override": false}}), r#"{"a.b":1}"#, ""),
+        (&json!({"rename": {"field": "a.b", "target_field": "a.c"}}), r#"{"a.b":1}"#, r#"{"a":{"c":1}}"#),
+        (&remove_in_elements, r#"{"a.b":[{"c":"secret"},{"d":1}]}"#, r#"{"a.b":[{},{"d":1}]}"#),
+        (
+            &remove_in_elements,
+            r#"{"a":{"b":{"x":{"c":"secret"},"y":1,"z":2}}}"#,
+            r#"{"a":{"b":{"x":{},"y":1,"z":2}}}"#,
+        ),
+        (
+            &json!({"dot_expander": {"field": "*", "ignore_failure": true}}),
+            r#"{"a.b":1,"a.b.c":2,"d.e":3}"#,
+            r#"{"a.b.c":2,"a":{"b":1},"d":{"e":3}}"#,
+        ),
+        (
+            &json!({"json": {"field": "a", "allow_duplicate_keys": true}}),
+            r#"{"a":"{\"b\":{\"c\":1,\"c\":2}}"}"#,
+            r#"{"a":{"b":{"c":2}}}"#,
+        ),
+    ] {
+        assert_eq!(run_processor(processor, source).as_deref(), Ok(expected), "{processor} on {source}");
+    }
+}
+
+#[test]
+fn processor_does_not_catch_the_error_of_its_own_condition() {
+    let handlers =
+        [("ignore_failure", json!(true)), ("on_failure", json!([{"set": {"field": "b", "value": 1}}]))];
+    for (option, value) in handlers {
+        let processor = json!({"remove": {"field": "a", "if": "!ctx.tags.contains('x')", option: value}});
+        assert!(run_processor(&processor, r#"{"a":"secret"}"#).is_err(), "{option}");
+    }
+}

@@ -1,32 +1,18 @@
 """Compares `_simulate` and bulks with pipelines between Dunlin and OpenSearch. Errors must agree, but not their texts."""
 
 import json
-from collections.abc import Iterator
 from itertools import zip_longest
 from typing import Any
 
 import pytest
-from servers import Server, start_dunlin, start_opensearch
+from servers import Server
 from simulation_cases import (
     INVALID_PROCESSORS,
-    STORED_PIPELINES,
     Case,
     Json,
     generate_control_cases,
     list_cases,
 )
-
-
-@pytest.fixture(scope="module")
-def servers(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Server]]:
-    with (
-        start_dunlin(tmp_path_factory.mktemp("dunlin")) as dunlin,
-        start_opensearch() as opensearch,
-    ):
-        for name, pipeline in STORED_PIPELINES.items():
-            for server in [dunlin, opensearch]:
-                server.fetch_json("PUT", f"/_ingest/pipeline/{name}", pipeline)
-        yield [dunlin, opensearch]
 
 
 def normalize_result(result: Json | None) -> Any:
@@ -60,6 +46,13 @@ def simulate_case(server: Server, case: Case, parameters: str) -> list[str]:
     ]
 
 
+def names_dotted_key(case: Case, source: Json) -> bool:
+    """Only Dunlin reaches such a key, so the results must differ. `dunlin-pipeline` tests Dunlin's."""
+    name = get_processor_name(case)
+    field = case[0]["processors"][0][name].get("field")
+    return name in ("remove", "rename", "set") and source == {"f.g": 1} and field == "f.g"
+
+
 def assert_equal_results(servers: list[Server], cases: list[Case], parameters: str = "") -> None:
     differences = [
         f"{case[0]} on {source}\n  Dunlin:     {actual}\n  OpenSearch: {expected}"
@@ -67,7 +60,7 @@ def assert_equal_results(servers: list[Server], cases: list[Case], parameters: s
         for source, actual, expected in zip(
             case[1], *(simulate_case(server, case, parameters) for server in servers), strict=True
         )
-        if actual != expected
+        if (actual != expected) != names_dotted_key(case, source)
     ]
     assert cases
     if differences:

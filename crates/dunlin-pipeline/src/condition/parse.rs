@@ -97,7 +97,7 @@ impl<'a> Parser<'a> {
 
     fn parse_comparison(&mut self, depth: usize) -> Result<Expression> {
         let left = self.parse_unary(depth)?;
-        for (operator, prefix, suffix) in [("==~", r"\A", r"(?!(?s:.))"), ("=~", "", "")] {
+        for (operator, prefix, suffix) in [("==~", r"\A", r"\z"), ("=~", "", "")] {
             if self.take_token(operator) {
                 self.require_token("/")?;
                 let (pattern, flags) =

@@ -4,7 +4,7 @@ use dunlin_core::{Result, format_error};
 use dunlin_json::{Node, ObjectReader};
 
 use super::{Compiler, SourceField, Transform, take_enabled_flag, take_name};
-use crate::document::{Document, create_field_error};
+use crate::document::{Document, Insertion, create_field_error};
 use crate::path::{FieldName, Path, Root};
 use crate::removal::Removals;
 use crate::template::ValueTemplate;
@@ -146,7 +146,7 @@ impl Transform for Append {
                 return Ok(());
             }
         }
-        document.insert_value(path, Value::Array(additions), Value::append_values)
+        document.insert_value(path, Value::Array(additions), Insertion::Append)
     }
 }
 
@@ -268,7 +268,7 @@ impl Transform for DotExpander {
         let members = match parent {
             None if let Value::Object(members) = &document.roots[Root::Source as usize] => members,
             None => return Ok(()),
-            Some(path) => match document.find_value(path)? {
+            Some(path) => match document.find_nested_value(path)? {
                 Some(Value::Object(members)) => members,
                 None if is_partial => return Ok(()),
                 _ => return Err(create_field_error(path, "is not an object")),
@@ -281,7 +281,9 @@ impl Transform for DotExpander {
         );
         document.budget.charge_steps(member_count)?;
         let root = parent.map_or(Root::Source, |path| path.root);
-        for key in keys {
+        // A conflict leaves only its own key as it is.
+        let mut result = Ok(());
+        'expansion: for key in keys {
             let keys = match parent {
                 Some(parent) => document.store_text(format!("{}.{key}", parent.keys))?,
                 None => key,
@@ -290,24 +292,23 @@ impl Transform for DotExpander {
             // Checked first, so that a failure loses no value.
             for (length, _) in keys.match_indices('.').filter(|(length, _)| *length > keys.len() - key.len())
             {
-                match document.find_value(Path { keys: &keys[..length], ..path })? {
+                match document.find_nested_value(Path { keys: &keys[..length], ..path })? {
                     Some(Value::Object(_)) => {}
                     Some(_) => {
-                        return Err(create_field_error(
+                        result = Err(create_field_error(
                             path,
                             "cannot be expanded, since a parent is not an object",
                         ));
+                        continue 'expansion;
                     }
                     None => break,
                 }
             }
             let value = document.remove_child(root, parent, key)?.unwrap_or_default();
-            match self.overrides {
-                true => document.set_value(path, value)?,
-                false => document.insert_value(path, value, Value::append_values)?,
-            }
+            let insertion = if self.overrides { Insertion::Replace } else { Insertion::Append };
+            document.insert_nested_value(path, value, insertion)?;
         }
-        Ok(())
+        result
     }
 }
 

@@ -8,7 +8,7 @@ use dunlin_pattern::Regex;
 
 use super::text::{remove_trailing_empty_parts, split_text};
 use super::{Compiler, FieldPair, SourceField, Transform};
-use crate::document::{Document, create_field_error};
+use crate::document::{Document, Insertion, create_field_error};
 use crate::path::{FieldName, Path, Root};
 use crate::removal::Removals;
 use crate::template::ValueTemplate;
@@ -18,6 +18,7 @@ pub(super) struct JsonProcessor {
     fields: FieldPair,
     adds_to_root: bool,
     merges_objects: bool,
+    keeps_last_value: bool,
 }
 
 impl Transform for JsonProcessor {
@@ -28,14 +29,13 @@ impl Transform for JsonProcessor {
                 .node
                 .create_invalid_error("[target_field] and [add_to_root] exclude each other"));
         }
-        // A repeated key keeps all its values, as in a document.
-        options.take_flag("allow_duplicate_keys")?;
         let strategy =
             options.take_choice("add_to_root_conflict_strategy", &[("replace", false), ("merge", true)])?;
         Ok(Self {
             fields: FieldPair::take_from(options)?,
             adds_to_root,
             merges_objects: strategy == Some(true),
+            keeps_last_value: options.take_flag("allow_duplicate_keys")?,
         })
     }
 
@@ -49,9 +49,13 @@ impl Transform for JsonProcessor {
                     return Err(create_field_error(path, "is not a string"));
                 }
                 Some((_, Value::String(text))) => {
-                    Value::parse(text.as_bytes(), document.arena).map_err(|error| match error.kind {
-                        ErrorKind::InvalidDocument => create_field_error(path, format_args!("has {error}")),
-                        _ => error,
+                    Value::parse(text.as_bytes(), document.arena, self.keeps_last_value).map_err(|error| {
+                        match error.kind {
+                            ErrorKind::InvalidDocument => {
+                                create_field_error(path, format_args!("has {error}"))
+                            }
+                            _ => error,
+                        }
                     })?
                 }
                 Some((_, scalar)) => scalar,
@@ -161,7 +165,7 @@ impl Transform for KeyValue {
                 None if self.prefix.is_empty() => Path::from_extracted_name(key),
                 None => Path::from_extracted_name(document.store_text([&self.prefix, key].concat())?),
             };
-            document.insert_value(path, value, Value::append_values)?;
+            document.insert_value(path, value, Insertion::Append)?;
         }
         Ok(())
     }

@@ -1,0 +1,20 @@
+# A processor's field name reaches keys with periods
+
+## Problem
+
+Searches read `{"user.email": ...}` and `{"user": {"email": ...}}` as one field. Processors, as in Elasticsearch, read only the second. So `remove` with
+`ignore_missing` silently stored every OTLP attribute that it named, and the manual's remedy, `dot_expander`, stopped at the first conflict of two keys.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep Elasticsearch's rule, and repair `dot_expander` | Done too, but the default would still leak. |
+| Expand every document before its pipeline | Not built. `db.system` beside `db.system.name` has no nested form, and every line would be rewritten. |
+| Look at dotted keys only in `remove` and `gsub` | Not built. A `rename`, `foreach` or masking `set` before them would still miss. |
+| Let `remove` of `log` also remove `log.level` | Not built. Pipelines for Filebeat remove `log` and `host`, and would lose the fields of ECS loggers. |
+| **Resolve each name against every spelling, in place** | Chosen. Several spellings merge as a repeated key does. |
+
+## Cost
+
+A name with a period walks its objects twice. A pipeline that relied on missing such a key now changes it. Conditions keep Painless's meaning.
