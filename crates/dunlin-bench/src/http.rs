@@ -34,15 +34,24 @@ pub struct Request {
     pub path: String,
     pub body: Bytes,
     pub session_token: Option<HeaderValue>,
+    pub is_compressed: bool,
 }
 
 impl Request {
     pub fn new(method: Method, path: impl Into<String>, body: impl Into<Bytes>) -> Self {
-        Self { method, path: path.into(), body: body.into(), session_token: None }
+        Self { method, path: path.into(), body: body.into(), session_token: None, is_compressed: false }
     }
 
     pub fn new_get(path: impl Into<String>) -> Self {
         Self::new(Method::GET, path, Bytes::new())
+    }
+
+    /// Does nothing if the body is already compressed.
+    pub fn compress_body(&mut self) -> Result<()> {
+        if !self.is_compressed {
+            (self.body, self.is_compressed) = (zstd::bulk::compress(&self.body, 1)?.into(), true);
+        }
+        Ok(())
     }
 }
 
@@ -165,6 +174,9 @@ impl HttpClient {
         }
         if self.accepts_gzip {
             builder = builder.header(ACCEPT_ENCODING, "gzip");
+        }
+        if request.is_compressed {
+            builder = builder.header(CONTENT_ENCODING, "zstd");
         }
         if let Some(token) = &request.session_token {
             builder = builder.header(SESSION_HEADER, token);

@@ -9,6 +9,8 @@ use serde_json::Value;
 
 use crate::http::{HttpClient, Request};
 
+/// Between the requests to two nodes. The responses of 1,500 at once would delay the generator's searches.
+const SCRAPE_SPACING: Duration = Duration::from_millis(3);
 const SCRAPE_TIMEOUT: Duration = Duration::from_millis(900);
 /// A tier's sample has the counters whose names, after `dunlin_`, start with one of these.
 const SAMPLED_COUNTER_PREFIXES: [&str; 6] =
@@ -82,9 +84,11 @@ impl TierMonitor {
 
     pub async fn sample_tier(&mut self, client: &HttpClient) -> TierSample {
         let request = Request::new_get("/metrics");
-        let fetch_metrics =
-            |address| tokio::time::timeout(SCRAPE_TIMEOUT, client.fetch_body(address, &request));
-        let outcomes = join_all(self.addresses.iter().map(String::as_str).map(fetch_metrics)).await;
+        let fetch_metrics = async |index: usize| {
+            tokio::time::sleep(SCRAPE_SPACING * index as u32).await;
+            tokio::time::timeout(SCRAPE_TIMEOUT, client.fetch_body(&self.addresses[index], &request)).await
+        };
+        let outcomes = join_all(Vec::from_iter((0..self.addresses.len()).map(fetch_metrics))).await;
         let mut max_resident_bytes: Option<f64> = None;
         for (outcome, previous_counters) in outcomes.into_iter().zip(&mut self.node_counters) {
             let Ok(Ok(body)) = outcome else { continue };

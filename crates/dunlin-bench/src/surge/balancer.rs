@@ -40,11 +40,13 @@ pub struct BalancerOptions<'a> {
 }
 
 impl BalancerOptions<'_> {
-    /// The intervals between the checks of an unready and of a ready node. Generator 0 measures start-up times.
-    fn compute_check_intervals_ms(&self) -> [u64; 2] {
+    /// The intervals between the checks of an unready and of a ready node. Generator 0 measures start-up times,
+    /// with at most 2,000 checks a second.
+    fn compute_check_intervals_ms(&self, node_count: usize) -> [u64; 2] {
         let generator_count = (self.generator_count as u64).max(FULL_RATE_GENERATOR_COUNT);
         let ready_ms = HEALTH_CHECK_INTERVAL_MS * generator_count / FULL_RATE_GENERATOR_COUNT;
-        [if self.generator_index == 0 { UNREADY_CHECK_INTERVAL_MS } else { ready_ms }, ready_ms]
+        let unready_ms = UNREADY_CHECK_INTERVAL_MS.max(node_count as u64 / 2);
+        [if self.generator_index == 0 { unready_ms } else { ready_ms }, ready_ms]
     }
 }
 
@@ -96,7 +98,7 @@ impl Balancer {
         });
         for index in 0..addresses.len() {
             let (request, intervals_ms) =
-                (Request::new_get(options.ready_path), options.compute_check_intervals_ms());
+                (Request::new_get(options.ready_path), options.compute_check_intervals_ms(addresses.len()));
             tokio::spawn(balancer.clone().check_health(index, health_client.clone(), request, intervals_ms));
         }
         balancer
@@ -260,7 +262,7 @@ mod tests {
     fn total_health_check_rate_does_not_grow_past_four_generators() {
         for (generator_count, expected_ms) in [(2, 250), (4, 250), (20, 1_250)] {
             let options = BalancerOptions { generator_index: 1, generator_count, ..OPTIONS };
-            assert_eq!(options.compute_check_intervals_ms(), [expected_ms; 2]);
+            assert_eq!(options.compute_check_intervals_ms(150), [expected_ms; 2]);
         }
     }
 

@@ -28,7 +28,7 @@ impl Topology {
     }
 }
 
-/// Takes a sample each second until the timeline ends.
+/// Takes a sample each second, or as often as a large tier allows, until the timeline ends.
 pub async fn sample_cluster(
     generator: Generator,
     topology: Topology,

@@ -1,9 +1,9 @@
 //! Command-line options and profiles.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use clap::ValueEnum;
 use hyper::header::HeaderValue;
@@ -92,6 +92,9 @@ pub struct SurgeOptions {
     /// CPU on both sides. The profiles leave it off, so that versions compare (journal/surge-disturbances.md).
     #[arg(long)]
     pub accept_encoding: bool,
+    /// Compresses bulks with zstd. Without it, the generator of `curlew`'s hottest service sends 170 MB/s.
+    #[arg(long)]
+    pub compress_bulks: bool,
     /// Receives results.json, report.md, surge.svg, schedule.json and the nodes' logs.
     #[arg(long, default_value = "target/bench/surge")]
     pub output_dir: PathBuf,
@@ -132,6 +135,10 @@ pub struct ExternalOptions {
     /// The Unix time in seconds at which the timeline starts. The preload must end before it.
     #[arg(long)]
     pub start_at: Option<u64>,
+    /// Continues the preload until this file exists, so that no searcher is needed before. Its JSON object replaces
+    /// options: `start_at`, which may only become later, `searchers`, `surge_searchers` and, optionally, `search_rate`.
+    #[arg(long, requires_all = ["start_at", "indexers"], conflicts_with = "sparse")]
+    pub start_file: Option<PathBuf>,
     #[arg(long, default_value_t = 0)]
     pub generator_index: usize,
     #[arg(long, default_value_t = 1, requires_all = ["start_at", "indexers"])]
@@ -151,6 +158,15 @@ pub struct ExternalOptions {
     /// The health check's path. Use / for OpenSearch.
     #[arg(long, default_value = "/_ready")]
     pub ready_path: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StartFile {
+    start_at: u64,
+    searchers: Vec<String>,
+    surge_searchers: Vec<String>,
+    search_rate: Option<f64>,
 }
 
 /// The parameters on which all generators of one run agree.
@@ -175,6 +191,7 @@ pub struct Settings {
     pub searcher_fault: Option<Fault>,
     pub disturbance: Option<Disturbance>,
     pub accepts_gzip: bool,
+    pub compresses_bulks: bool,
     pub generator_count: usize,
 }
 
@@ -213,6 +230,7 @@ impl Settings {
             searcher_fault: None,
             disturbance: None,
             accepts_gzip: false,
+            compresses_bulks: false,
             generator_count: 1,
         }
     }
@@ -302,6 +320,7 @@ impl Settings {
             .filter(|(actual, expected)| actual != expected)
             .map(|((name, actual), (_, expected))| format!("{name}: {actual}, the profile has {expected}."))
             .chain(self.accepts_gzip.then(|| "Accept-Encoding: gzip, the profile has none.".to_owned()))
+            .chain(self.compresses_bulks.then(|| "Bulks were compressed, the profile's are not.".to_owned()))
             .collect()
     }
 }
@@ -309,6 +328,17 @@ impl Settings {
 impl SurgeOptions {
     pub fn has_external_nodes(&self) -> bool {
         !self.external.indexers.is_empty()
+    }
+
+    pub fn apply_start_file(&mut self, path: &Path) -> Result<()> {
+        let read_file = || anyhow::Ok(serde_json::from_slice::<StartFile>(&std::fs::read(path)?)?);
+        let file = read_file().with_context(|| format!("cannot read --start-file {}", path.display()))?;
+        let external = &mut self.external;
+        ensure!(Some(file.start_at) >= external.start_at, "start_at {} precedes --start-at", file.start_at);
+        external.start_at = Some(file.start_at);
+        (external.searchers, external.surge_searchers) = (file.searchers, file.surge_searchers);
+        self.search_rate = file.search_rate.or(self.search_rate);
+        Ok(())
     }
 
     pub fn resolve_settings(&self) -> Result<Settings> {
@@ -331,6 +361,7 @@ impl SurgeOptions {
         settings.searcher_fault = self.searcher_fault;
         settings.disturbance = self.disturbance;
         settings.accepts_gzip = self.accept_encoding;
+        settings.compresses_bulks = self.compress_bulks;
         settings.generator_count = external.generator_count;
         if self.has_external_nodes() {
             settings.indexer_count = external.indexers.len();

@@ -14,7 +14,7 @@ use super::dataset::{Dataset, HOUR_MS, MINUTE_MS, Service};
 use super::generator::Generator;
 use super::lines::MAX_DELAY_MS;
 use super::writers::{BulkPlan, render_bulk, send_bulk};
-use crate::clock::{get_time_ms, sleep_ms};
+use crate::clock::{get_time_ms, sleep_ms, sleep_until};
 use crate::http::{Method, Request};
 
 const BULK_LINE_COUNT: u64 = 4_000;
@@ -46,6 +46,16 @@ fn compute_index_rate(dataset: &Dataset, service: &Service) -> f64 {
     let lines = service.get_line_range(&(dataset.preload_end_ms - HOUR_MS..dataset.preload_end_ms));
     let service_count = if dataset.settings.has_one_index() { dataset.services.len() } else { 1 };
     1e3 * (lines.count() * service_count) as f64 / HOUR_MS as f64
+}
+
+/// The share of the preloaded lines that `generator` sends. The one with the largest service has several times the mean.
+pub fn compute_line_share(generator: &Generator) -> f64 {
+    let (dataset, mut counts) = (&generator.dataset, [0.0; 2]);
+    for (index, service) in dataset.services.iter().enumerate() {
+        counts[usize::from(generator.owns_service(index))] +=
+            service.count_lines_before(dataset.preload_end_ms) as f64;
+    }
+    counts[1] / (counts[0] + counts[1]).max(1.0)
 }
 
 impl Preload {
@@ -100,6 +110,11 @@ impl Preload {
 
     /// Returns the emission time before which every line of this generator is acknowledged.
     pub async fn send_lines(self) -> Result<i64> {
+        self.send_lines_until(|| true).await
+    }
+
+    /// As `send_lines`, but it follows the clock until `may_end` holds.
+    pub async fn send_lines_until(self, may_end: impl Fn() -> bool) -> Result<i64> {
         self.create_indexes().await?;
         let end_ms = self.generator.dataset.preload_end_ms;
         let mut sent_until_ms = end_ms - HOUR_MS;
@@ -111,6 +126,10 @@ impl Preload {
         }
         let mut lags_ms = Vec::new();
         loop {
+            if !may_end() {
+                lags_ms.clear();
+                sleep_until((sent_until_ms + MAX_FINAL_LAG_MS / 2) as f64).await;
+            }
             let lag_ms = (get_time_ms() as i64 - sent_until_ms).max(0);
             if lag_ms <= MAX_FINAL_LAG_MS && !lags_ms.is_empty() {
                 return Ok(sent_until_ms);

@@ -172,6 +172,11 @@ impl Results {
         }
     }
 
+    pub fn replace_settings(&mut self, settings: &Settings) {
+        self.notes.splice(..self.settings.list_deviations().len(), settings.list_deviations());
+        self.settings = settings.clone();
+    }
+
     pub fn add_count(&mut self, counter: Counter, count: u64) {
         *self.counters.entry(counter).or_default() += count;
     }

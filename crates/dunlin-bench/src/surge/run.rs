@@ -17,7 +17,7 @@ use super::options::{Settings, SurgeOptions};
 use super::orchestration::{
     ManagedCluster, compute_cache_sizes_mb, compute_searcher_budget_bytes, find_faulted_services,
 };
-use super::preload::{BULKS_PER_CORE_WITHOUT_LATENCY, BULKS_PER_INDEXER_CORE, Preload};
+use super::preload::{BULKS_PER_CORE_WITHOUT_LATENCY, BULKS_PER_INDEXER_CORE, Preload, compute_line_share};
 use super::readers::{audit_services, send_searches};
 use super::report::{print_report, write_report};
 use super::results::{Counter, Results};
@@ -42,7 +42,7 @@ const SETTLING_SHARE: f64 = 0.06;
 pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
     let _certificate_directory = options.tls.then(|| security::enable_tls(&mut options)).transpose()?;
     options.local.blob_dir.get_or_insert_with(|| "/dev/shm".into());
-    let settings = options.resolve_settings()?;
+    let mut settings = options.resolve_settings()?;
     let external = &options.external;
     std::fs::create_dir_all(&options.output_dir)?;
     let mut results = Results::new(&settings, external.generator_index);
@@ -58,7 +58,7 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
         Some([normal_cache_mb.0, surge_cache_mb.0].map(compute_searcher_budget_bytes));
     let mut indexer_core_count = 2;
     let mut cluster = None;
-    let topology = if options.has_external_nodes() {
+    let mut topology = if options.has_external_nodes() {
         results
             .notes
             .push("The nodes were external: their cores and caches were not set by this run.".to_owned());
@@ -92,30 +92,37 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
     };
     generator_cores.pin_current_process()?;
     results.notes.iter().for_each(|note| eprintln!("Note: {note}"));
-    let fixed_start_ms = external.start_at.map(|seconds| seconds as i64 * 1_000);
-    if let Some(start_ms) = fixed_start_ms {
+    let mut fixed_start_ms = external.start_at.map(|seconds| seconds as i64 * 1_000);
+    let start_file = external.start_file.clone();
+    if let Some(start_ms) = fixed_start_ms.filter(|_| start_file.is_none()) {
         Schedule::new(&settings, &topology, start_ms, &options.output_dir).write_file()?;
     }
 
     let client = security::create_client(&options, &topology.indexers[0]).await?;
     let bearer_token = external.cluster_secret.as_ref().map(|secret| format!("Bearer {secret}").try_into());
     let blob_client = HttpClient::new(bearer_token.transpose()?);
-    let searcher_addresses = topology.list_searchers();
+    let ready_path = external.ready_path.clone();
     let balancer_options = BalancerOptions {
-        ready_path: &external.ready_path,
+        ready_path: &ready_path,
         generator_index: external.generator_index,
         generator_count: external.generator_count,
         is_sticky: settings.disturbance == Some(Disturbance::StickyClients),
     };
-    let [indexers, searchers] = [&topology.indexers, &searcher_addresses].map(|addresses| {
+    let accepts_gzip = settings.accepts_gzip;
+    let start_balancer = |addresses: &[String]| {
         let mut load_client = client.with_new_pool();
-        load_client.accepts_gzip = settings.accepts_gzip;
+        load_client.accepts_gzip = accepts_gzip;
         Balancer::start(addresses, load_client, &client, balancer_options)
-    });
+    };
+    let indexers = start_balancer(&topology.indexers);
+    let searchers =
+        start_balancer(&if start_file.is_some() { Vec::new() } else { topology.list_searchers() });
     indexers.wait_until_ready(settings.indexer_count).await?;
-    searchers.wait_until_ready(settings.normal_searcher_count).await?;
-    let idle_sample = TierMonitor::new(&topology.normal_searchers).sample_tier(&client).await;
-    results.idle_searcher_bytes = idle_sample.max_resident_bytes;
+    if start_file.is_none() {
+        searchers.wait_until_ready(settings.normal_searcher_count).await?;
+        let idle_sample = TierMonitor::new(&topology.normal_searchers).sample_tier(&client).await;
+        results.idle_searcher_bytes = idle_sample.max_resident_bytes;
+    }
 
     let preload_start_ms = get_time_ms() as i64;
     let expected_seconds =
@@ -123,7 +130,8 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
     let planned_ms = 1_000 * options.preload_seconds.map_or(expected_seconds as i64, i64::from).max(1);
     let planned_start_ms = fixed_start_ms.unwrap_or(preload_start_ms + planned_ms);
     let preload_end_ms = if settings.is_sparse { preload_start_ms } else { planned_start_ms };
-    let dataset = Dataset::new(&settings, preload_end_ms, fixed_start_ms.unwrap_or(preload_end_ms + DAY_MS));
+    let latest_start_ms = fixed_start_ms.filter(|_| start_file.is_none()).unwrap_or(preload_end_ms + DAY_MS);
+    let dataset = Dataset::new(&settings, preload_end_ms, latest_start_ms);
     let mut generator = Generator {
         index: external.generator_index,
         ledgers: Arc::new(dataset.shippers.iter().map(|_| Default::default()).collect()),
@@ -140,18 +148,29 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
         cluster.begin_preload(&all_cores)?;
         bulks_per_core = BULKS_PER_CORE_WITHOUT_LATENCY;
     }
+    let total_bulk_count = bulks_per_core * indexer_core_count * settings.indexer_count;
     let preload = Preload {
         generator: generator.clone(),
-        concurrency: (bulks_per_core * indexer_core_count * settings.indexer_count)
-            .div_ceil(settings.generator_count),
+        concurrency: (total_bulk_count as f64 * compute_line_share(&generator)).ceil().max(1.0) as usize,
         expected_seconds: (planned_start_ms - preload_start_ms) as f64 / 1e3,
     };
+    let awaited_file = start_file.clone();
+    let send_lines = preload.send_lines_until(move || awaited_file.as_ref().is_none_or(|path| path.exists()));
     let sent_until_ms = tokio::select! {
-        outcome = start_runtime("preload", all_cores.0.len())?.spawn(preload.send_lines()) => outcome??,
+        outcome = start_runtime("preload", all_cores.0.len())?.spawn(send_lines) => outcome??,
         never = print_preload_progress(&generator) => never,
     };
     if let Some(cluster) = cluster.as_mut().filter(|_| !settings.is_sparse) {
         cluster.end_preload(&settings).await?;
+    }
+    if let Some(path) = &start_file {
+        options.apply_start_file(path)?;
+        settings = options.resolve_settings()?;
+        fixed_start_ms = options.external.start_at.map(|seconds| seconds as i64 * 1_000);
+        topology.normal_searchers = options.external.searchers.clone();
+        topology.surge_searchers = options.external.surge_searchers.clone();
+        generator.searchers = start_balancer(&topology.list_searchers());
+        generator.results.lock().replace_settings(&settings);
     }
     let write_runtime = start_runtime("bulks", core_count)?;
     let search_runtime = start_runtime("searches", core_count)?;

@@ -95,6 +95,9 @@ pub async fn send_bulk(
     bulk: &mut Bulk,
     mut observe_attempt: impl FnMut(usize),
 ) -> Result<()> {
+    if generator.dataset.settings.compresses_bulks {
+        bulk.request.compress_body()?;
+    }
     let ledger = &generator.ledgers[bulk.plan.shipper_index];
     let record_attempt = |backend_index| {
         ledger.record_attempt(bulk.plan.ledger_indexes.clone());
