@@ -27,14 +27,17 @@ impl Tier {
 
     /// The summed rate of the series whose names start with `prefix`, or `None` if the tier has none.
     fn compute_plateau_rate(self, results: &Results, prefix: &str) -> Option<f64> {
+        let timeline = results.settings.get_timeline();
+        self.compute_rate(results, prefix, (timeline.plateau_start_ms, timeline.scale_in_start_ms))
+    }
+
+    fn compute_rate(self, results: &Results, prefix: &str, period_ms: (f64, f64)) -> Option<f64> {
         let sum_series = |sample: &ClusterSample| {
             let series = self.list_counters(sample).filter(|(name, _)| name.starts_with(prefix));
             series.map(|(_, value)| *value).reduce(|sum, value| sum + value)
         };
         sum_series(results.samples.last()?)?;
-        let timeline = results.settings.get_timeline();
-        let plateau = (timeline.plateau_start_ms, timeline.scale_in_start_ms);
-        results.compute_rate(plateau, |sample| sum_series(sample).or(Some(0.0)))
+        results.compute_rate(period_ms, |sample| sum_series(sample).or(Some(0.0)))
     }
 
     /// Divides by the searches that were scheduled.
@@ -47,6 +50,16 @@ impl Tier {
         let line_rate = Self::Indexers.compute_plateau_rate(results, "indexer_operations")?;
         Some(self.compute_plateau_rate(results, prefix)? / line_rate)
     }
+}
+
+/// With a full hour, only the plateau before the hot services change counts.
+pub fn compute_fill_bytes_per_line(results: &Results) -> Option<f64> {
+    let timeline = results.settings.get_timeline();
+    let end_ms = timeline.get_plateau_time_ms(if results.settings.is_sparse { 1.0 } else { 0.5 });
+    let compute_rate =
+        |tier: Tier, name| tier.compute_rate(results, name, (timeline.plateau_start_ms, end_ms));
+    let byte_rate: Option<f64> = FILL_COUNTERS.iter().map(|name| compute_rate(Tier::Searchers, name)).sum();
+    Some(byte_rate? / compute_rate(Tier::Indexers, "indexer_operations")?)
 }
 
 /// One row for each tier and RPC method that sent anything on the plateau. Bytes include responses.

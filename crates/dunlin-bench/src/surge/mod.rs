@@ -16,6 +16,7 @@ pub(crate) mod fields;
 pub(crate) mod filters;
 pub(crate) mod generator;
 pub(crate) mod investigations;
+mod isolation;
 pub(crate) mod ledger;
 pub(crate) mod lines;
 mod monitor;

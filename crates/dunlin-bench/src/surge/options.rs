@@ -47,6 +47,12 @@ pub struct SurgeOptions {
     /// Applies the same load but adds no searcher.
     #[arg(long)]
     pub control: bool,
+    /// Sends only the bulks, and the audit after them. The results are a --baseline.
+    #[arg(long, conflicts_with = "baseline")]
+    pub no_searches: bool,
+    /// The results.json of a run with --no-searches, against which the indexers' isolation is measured.
+    #[arg(long, conflicts_with = "generator_count")]
+    pub baseline: Option<PathBuf>,
     /// Turns on TLS for HTTP and between nodes, and sends the load with an API key.
     #[arg(long, conflicts_with = "indexers")]
     pub tls: bool,
@@ -92,7 +98,8 @@ pub struct SurgeOptions {
     /// CPU on both sides. The profiles leave it off, so that versions compare (journal/surge-disturbances.md).
     #[arg(long)]
     pub accept_encoding: bool,
-    /// Compresses bulks with zstd. Without it, the generator of `curlew`'s hottest service sends 170 MB/s.
+    /// Compresses bulks with zstd, and shortens the preload's responses. Without it, the generator of `curlew`'s
+    /// hottest service sends 170 MB/s.
     #[arg(long)]
     pub compress_bulks: bool,
     /// Receives results.json, report.md, surge.svg, schedule.json and the nodes' logs.
@@ -181,6 +188,7 @@ pub struct Settings {
     pub surge_searcher_count: usize,
     pub line_rate: f64,
     pub search_rate: f64,
+    pub has_searches: bool,
     pub is_sparse: bool,
     /// The preloaded lines of the last hour, and the older ones, which reach back `history_ms`.
     pub last_hour_line_count: u64,
@@ -221,6 +229,7 @@ impl Settings {
             surge_searcher_count: searcher_counts.1 - searcher_counts.0,
             line_rate,
             search_rate,
+            has_searches: true,
             is_sparse: false,
             history_ms: HISTORY_MS,
             last_hour_line_count,
@@ -319,6 +328,7 @@ impl Settings {
         pairs
             .filter(|(actual, expected)| actual != expected)
             .map(|((name, actual), (_, expected))| format!("{name}: {actual}, the profile has {expected}."))
+            .chain((!self.has_searches).then(|| "No searches were sent: this run is a baseline.".to_owned()))
             .chain(self.accepts_gzip.then(|| "Accept-Encoding: gzip, the profile has none.".to_owned()))
             .chain(self.compresses_bulks.then(|| "Bulks were compressed, the profile's are not.".to_owned()))
             .collect()
@@ -345,6 +355,7 @@ impl SurgeOptions {
         let external = &self.external;
         let mut settings = Settings::for_workload(self.profile, self.sparse);
         settings.seed = self.seed;
+        settings.has_searches = !self.no_searches;
         settings.index_prefix = self.index_prefix.clone();
         settings.search_rate = self.search_rate.unwrap_or(settings.search_rate);
         settings.line_rate = self.line_rate.unwrap_or(settings.line_rate);

@@ -193,6 +193,9 @@ impl Preload {
         let generator = &self.generator;
         let has_ids = |service: &Service| service.has_client_ids || self.needs_fixed_shards(service);
         let Some(mut bulk) = render_bulk(&generator.dataset, plan, has_ids) else { return Ok(()) };
+        if generator.dataset.settings.compresses_bulks {
+            bulk.request_only_statuses();
+        }
         let deadline_ms = get_time_ms() + BULK_TIMEOUT_MS;
         while let Err(error) = send_bulk(generator, &mut bulk, |_| {}).await {
             if get_time_ms() > deadline_ms {

@@ -2,10 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde_json::json;
 
 use super::costs::format_rpc_table;
+use super::isolation::read_baseline;
 use super::plot::render_plot;
 use super::query::SearchClass;
 use super::results::{Counter, Results};
@@ -19,17 +20,17 @@ pub struct ReportOptions {
     /// The results.json of each generator.
     #[arg(required = true)]
     results: Vec<PathBuf>,
+    /// The merged results.json of a run with --no-searches, against which the indexers' isolation is measured.
+    #[arg(long)]
+    baseline: Option<PathBuf>,
     #[arg(long, default_value = "target/bench/report")]
     output_dir: PathBuf,
 }
 
 /// Returns whether every answer was right and every promise kept.
 pub fn merge_reports(options: &ReportOptions) -> Result<bool> {
-    let read_results = |path: &PathBuf| {
-        let parse_file = || anyhow::Ok(serde_json::from_slice::<Results>(&std::fs::read(path)?)?);
-        parse_file().with_context(|| format!("cannot read {}", path.display()))
-    };
-    let mut parts = options.results.iter().map(read_results).collect::<Result<Vec<_>>>()?;
+    let mut parts =
+        options.results.iter().map(|path| Results::read_file(path)).collect::<Result<Vec<_>>>()?;
     // Generator 0 goes first, because it alone has the samples of the cluster.
     parts.sort_by_key(|part| part.generator_indexes.clone());
     let mut merged = parts.remove(0);
@@ -43,6 +44,9 @@ pub fn merge_reports(options: &ReportOptions) -> Result<bool> {
         indexes.iter().copied().eq(0..count),
         "the run had {count} generators, but the files are from {indexes:?}"
     );
+    if let Some(path) = &options.baseline {
+        merged.baseline = Some(read_baseline(path, &merged.settings)?);
+    }
     std::fs::create_dir_all(&options.output_dir)?;
     print_report(&merged, &options.output_dir)
 }

@@ -1,10 +1,13 @@
 //! Everything that one generator measured, in a form that merges with the other generators'.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use super::disturbance::Disturbance;
+use super::isolation::IngestCosts;
 use super::options::Settings;
 use super::query::SearchClass;
 use crate::latency::LatencyHistogram;
@@ -119,6 +122,7 @@ pub struct Results {
     pub series: BTreeMap<Series, LatencyHistogram>,
     /// By the second of the scheduled send.
     pub seconds: Vec<SecondLatencies>,
+    pub baseline: Option<IngestCosts>,
     // Only generator 0 observes the cluster and fills in the fields below.
     pub samples: Vec<ClusterSample>,
     /// Empty for external nodes.
@@ -159,6 +163,7 @@ impl Results {
             generator_cpu_seconds: 0.0,
             series: BTreeMap::new(),
             seconds: Vec::new(),
+            baseline: None,
             samples: Vec::new(),
             slow_search_table: String::new(),
             idle_searcher_bytes: None,
@@ -170,6 +175,11 @@ impl Results {
             desired_searcher_counts: Vec::new(),
             disturbance_error: None,
         }
+    }
+
+    pub fn read_file(path: &Path) -> Result<Self> {
+        let parse_file = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+        parse_file().with_context(|| format!("cannot read {}", path.display()))
     }
 
     pub fn replace_settings(&mut self, settings: &Settings) {

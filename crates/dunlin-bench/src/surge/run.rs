@@ -12,6 +12,7 @@ use super::balancer::{Balancer, BalancerOptions};
 use super::dataset::{DAY_MS, Dataset};
 use super::disturbance::Disturbance;
 use super::generator::Generator;
+use super::isolation::read_baseline;
 use super::monitor::{Topology, describe_layout, print_preload_progress, print_progress, sample_cluster};
 use super::options::{Settings, SurgeOptions};
 use super::orchestration::{
@@ -46,6 +47,7 @@ pub async fn run_surge(mut options: SurgeOptions) -> Result<bool> {
     let external = &options.external;
     std::fs::create_dir_all(&options.output_dir)?;
     let mut results = Results::new(&settings, external.generator_index);
+    results.baseline = options.baseline.as_ref().map(|path| read_baseline(path, &settings)).transpose()?;
     let all_cores = CoreList::resolve_option(options.local.cores.as_ref())?;
     let mut generator_cores = all_cores.clone();
     let [indexer_cache_mb, normal_cache_mb, surge_cache_mb] =

@@ -75,7 +75,7 @@ pub fn schedule_searches(dataset: &Dataset, generator_index: usize) -> impl Iter
         |first| first..first + (count_normal_slots(dataset, first) * SURGE_FACTOR).ceil() as u64;
     let mut slots: Vec<(u64, f64)> = [0, FIRST_DRILL_DOWN_SLOT, FIRST_WIDE_SLOT]
         .into_iter()
-        .filter(|&first| first == 0 || !settings.is_sparse)
+        .filter(|&first| settings.has_searches && (first == 0 || !settings.is_sparse))
         .flat_map(list_group_slots)
         .filter(|&slot| get_cycle(slot) % settings.generator_count == generator_index)
         .map(|slot| (slot, get_phase_ms(slot)))

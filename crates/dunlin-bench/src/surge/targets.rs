@@ -1,12 +1,13 @@
 //! Derives the figures of a run and sets each beside its target.
 
-use super::costs::{FILL_COUNTERS, SENT_BYTE_COUNTERS, Tier};
+use super::costs::{FILL_COUNTERS, SENT_BYTE_COUNTERS, Tier, compute_fill_bytes_per_line};
 use super::disturbance::Disturbance;
 use super::disturbance_targets::list_disturbance_figures;
+use super::isolation::measure_ingest_costs;
 use super::options::{Profile, Settings};
 use super::query::SearchClass;
 use super::readers::NEW_SEARCHER_WINDOW_MS;
-use super::results::{ClusterSample, Counter, Results, Series};
+use super::results::{ClusterSample, Counter, Results, SecondLatencies, Series};
 use super::timeline::SURGE_FACTOR;
 use crate::latency::LatencyHistogram;
 use crate::metrics::{StoreSample, TierSample};
@@ -29,6 +30,7 @@ struct Limits {
     throttled_percent: Target,
     acknowledgement_p99: Target,
     added_acknowledgement_percent: Target,
+    worst_acknowledgement_window: Target,
     fill_bytes_per_line: Target,
     view_checks_per_search: Target,
 }
@@ -38,7 +40,7 @@ impl Limits {
         let Settings { profile, disturbance, .. } = *settings;
         let (p99_ms, window_ms, fill_bytes, view_checks) = match profile {
             Profile::Smoke => (None, None, None, None),
-            Profile::Local => (Some(100.0), Some(500.0), None, None),
+            Profile::Local => (Some(50.0), Some(500.0), None, None),
             Profile::Tenth => (Some(100.0), Some(500.0), Some(350.0), Some(0.8)),
             Profile::HotIndex => (Some(250.0), Some(1_000.0), None, None),
             Profile::Curlew => (Some(250.0), Some(1_000.0), Some(800.0), Some(1.5)),
@@ -60,13 +62,18 @@ impl Limits {
             search_p99: build_target(p99_ms),
             search_p50: build_target(p99_ms.and(Some(20.0)).filter(|_| !has_only_p99)),
             worst_window: build_target(window_ms.filter(|_| !has_only_p99)),
-            class_p99: build_target(p99_ms.map(|limit_ms| 2.0 * limit_ms)),
+            class_p99: build_target(p99_ms.map(|limit_ms| if limit_ms < 250.0 { 200.0 } else { 500.0 })),
             failed_searches: build_target((!has_unreachable_zone && !has_slow_reads).then_some(0.0)),
             failed_bulks: build_target((!has_unreachable_zone).then_some(0.0)),
             throttled_percent: build_target_unless(Disturbance::OneLimit, 0.1),
             acknowledgement_p99: build_target_unless(Disturbance::Stalls, 400.0),
             added_acknowledgement_percent: build_target_unless(Disturbance::Stalls, 10.0),
-            fill_bytes_per_line: build_target(fill_bytes.filter(|_| settings.is_sparse)),
+            worst_acknowledgement_window: build_target_unless(Disturbance::Stalls, 600.0),
+            fill_bytes_per_line: build_target(if settings.is_sparse {
+                fill_bytes
+            } else {
+                (profile == Profile::Tenth).then_some(700.0)
+            }),
             view_checks_per_search: build_target(view_checks),
         }
     }
@@ -78,21 +85,19 @@ fn overlaps_exempt_period(results: &Results, start: usize, end: usize) -> bool {
     start as f64 * 1e3 < period_ms.end && end as f64 * 1e3 > period_ms.start
 }
 
-fn find_worst_window_ms(results: &Results) -> Option<f64> {
-    let first_second = (results.settings.get_timeline().ramp_start_ms / 1e3) as usize;
+/// The highest p99 of a window that starts at `start_ms` or later.
+fn find_worst_window_ms(
+    results: &Results,
+    start_ms: f64,
+    get_histogram: fn(&SecondLatencies) -> &LatencyHistogram,
+) -> Option<f64> {
+    let first_second = (start_ms / 1e3) as usize;
     (first_second..=results.seconds.len().saturating_sub(WINDOW_SECONDS).max(first_second))
         .filter(|&start| !overlaps_exempt_period(results, start, start + WINDOW_SECONDS))
         .filter_map(|start| {
-            results.merge_seconds(start, start + WINDOW_SECONDS).searches.get_quantile_ms(0.99)
+            get_histogram(&results.merge_seconds(start, start + WINDOW_SECONDS)).get_quantile_ms(0.99)
         })
         .reduce(f64::max)
-}
-
-fn compute_acknowledgement_p99_ms(results: &Results, (start_ms, end_ms): (f64, f64)) -> Option<f64> {
-    let seconds = ((start_ms / 1e3) as usize..(end_ms / 1e3) as usize)
-        .filter(|&second| !overlaps_exempt_period(results, second, second + 1));
-    let histograms = seconds.filter_map(|second| Some(&results.seconds.get(second)?.bulks));
-    LatencyHistogram::merge_all(histograms).get_quantile_ms(0.99)
 }
 
 /// A generator is saturated if it sent late by a tenth or so of the latency targets, or not at all.
@@ -132,7 +137,7 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
         build_latency("Surge, searches up to 1 h: p50", &recent, 0.5, limits.search_p50),
         Figure::new(
             "Surge, worst 10 s window: p99",
-            find_worst_window_ms(results),
+            find_worst_window_ms(results, timeline.ramp_start_ms, |second| &second.searches),
             "ms",
             limits.worst_window,
         ),
@@ -186,19 +191,13 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
     let reread_mb = last_store.and_then(|store| Some(store.bytes_read_more_than_twice? / MEGABYTE));
     let indexer_count = settings.indexer_count as f64;
     let put_rate = compute_store_rate(|store| Some(store.put_count)).map(|rate| rate / indexer_count);
-    // The first half of the normal phase is left out, because it still has the preload's merges.
-    let periods = [(timeline.ramp_start_ms / 2.0, timeline.ramp_start_ms), plateau];
-    let [normal_bulk_ms, plateau_bulk_ms] =
-        periods.map(|period| compute_acknowledgement_p99_ms(results, period));
-    let added_bulk_percent =
-        compute_ratio(plateau_bulk_ms, normal_bulk_ms).map(|ratio| 100.0 * (ratio - 1.0));
-    let [normal_indexer_cpu, plateau_indexer_cpu] =
-        periods.map(|period| results.compute_rate(period, |sample| sample.indexers.cpu_seconds));
-    let added_indexer_percent = plateau_indexer_cpu
-        .zip(normal_indexer_cpu)
-        // With one index the line rate rises too, so the difference is not due to searches.
-        .filter(|_| !settings.has_one_index())
-        .map(|(plateau, normal)| 100.0 * (plateau - normal) / indexer_count);
+    let (costs, baseline) = (measure_ingest_costs(results), results.baseline.unwrap_or_default());
+    let added_bulk_percent = compute_ratio(costs.acknowledgement_p99_ms, baseline.acknowledgement_p99_ms)
+        .map(|ratio| 100.0 * (ratio - 1.0));
+    let added_indexer_percent = costs
+        .cores_per_indexer
+        .zip(baseline.cores_per_indexer)
+        .map(|(cores, baseline)| 100.0 * (cores - baseline));
     let bulks = [Series::OneServiceBulk, Series::ManyServiceBulk];
     let startup_ms = results.searcher_startup.get_quantile_ms(1.0);
     figures.extend([
@@ -222,12 +221,18 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
         build_latency("Acknowledgement, one service: p50", &[Series::OneServiceBulk], 0.5, AtMost(250.0)),
         Figure::new("Failed or refused bulks", get_count(Counter::FailedBulks), "", limits.failed_bulks),
         Figure::new("Store: PUTs per indexer", put_rate, "/s", AtMost(35.0)),
-        Figure::new("Indexer CPU added by the surge, of one core", added_indexer_percent, "%", AtMost(25.0)),
+        Figure::new("Indexer CPU over --baseline, of one core", added_indexer_percent, "%", AtMost(25.0)),
         Figure::new(
-            "Acknowledgement p99 added by the surge",
+            "Acknowledgement p99 over --baseline",
             added_bulk_percent,
             "%",
             limits.added_acknowledgement_percent,
+        ),
+        Figure::new(
+            "Acknowledgement, worst window from empty caches on: p99",
+            find_worst_window_ms(results, 0.0, |second| &second.bulks),
+            "ms",
+            limits.worst_acknowledgement_window,
         ),
         build_latency("Acknowledged to searchable: p99", &[Series::Freshness], 0.99, AtMost(1_500.0)),
         build_latency("Acknowledged to searchable: maximum", &[Series::Freshness], 1.0, AtMost(5_000.0)),
@@ -264,8 +269,9 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
     );
     let goodput_percent =
         compute_ratio(acknowledged_fraction, results.allowed_write_fraction).map(|ratio| 100.0 * ratio);
-    let [fill_bytes, sent_bytes] = [(Tier::Searchers, FILL_COUNTERS), (Tier::Indexers, SENT_BYTE_COUNTERS)]
-        .map(|(tier, names)| names.iter().map(|name| tier.compute_cost_per_line(results, name)).sum());
+    let fill_bytes = compute_fill_bytes_per_line(results);
+    let sent_bytes =
+        SENT_BYTE_COUNTERS.iter().map(|name| Tier::Indexers.compute_cost_per_line(results, name)).sum();
     let view_check_count = Tier::Searchers.compute_cost_per_search(results, "view_checks");
     figures.extend([
         Figure::new("Searcher fault: p99 of the next 10 s", fault_window_ms, "ms", limits.worst_window),
@@ -309,6 +315,7 @@ pub fn list_context_figures(results: &Results) -> Vec<Figure> {
         ("Plateau search rate", Some(plateau_rate), "/s"),
         ("Plateau searcher CPU", search_cores, "cores"),
         ("Plateau searches per searcher CPU-second", compute_ratio(Some(plateau_rate), search_cores), ""),
+        ("Plateau searcher CPU per search", compute_ratio(search_cores, Some(plateau_rate / 1e3)), "ms"),
         ("Plateau indexer CPU", results.compute_rate(plateau, |sample| sample.indexers.cpu_seconds), "cores"),
         ("Normal phase, searches up to 1 h: p99", get_p99_ms(Series::NormalPhaseSearch), "ms"),
         ("Searches", get_count(Counter::Searches), ""),

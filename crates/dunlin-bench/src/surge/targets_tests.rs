@@ -1,10 +1,11 @@
-use super::costs::format_rpc_table;
+use super::costs::{FILL_COUNTERS, format_rpc_table};
 use super::disturbance::{Disturbance, select_slow_nodes};
 use super::disturbance_targets::{CompletedRequest, record_disturbed_search};
 use super::generator::Exchange;
+use super::isolation::read_baseline;
 use super::options::{Profile, Settings};
 use super::query::{Search, SearchClass};
-use super::report::print_report;
+use super::report::{print_report, write_report};
 use super::results::{ClusterSample, Counter, Results};
 use super::targets::list_target_figures;
 use crate::table::Figure;
@@ -30,6 +31,58 @@ fn targets_depend_on_profile_rate_and_disturbance() {
     }
     let results = create_results(Profile::Curlew, None);
     assert_eq!(list_targets(&results), ["<= 250 ms", "<= 1000 ms", "<= 500 ms", "<= 800 B"]);
+    let list_full_hour_targets = |profile| list_targets(&Results::new(&Settings::for_profile(profile), 0));
+    assert_eq!(list_full_hour_targets(Profile::Local), ["<= 50 ms", "<= 500 ms", "<= 200 ms", ""]);
+    assert_eq!(list_full_hour_targets(Profile::Tenth)[3], "<= 700 B");
+}
+
+/// The first of each pair applies before the ramp, and the second from then on.
+fn create_ingest_results(acknowledgements_ms: [f64; 2], cores_per_indexer: [f64; 2]) -> Results {
+    let (mut results, mut cpu_seconds) = (create_results(Profile::Tenth, None), 0.0);
+    for second in 0..420 {
+        let (elapsed_ms, index) = (f64::from(second) * 1e3, usize::from(second >= 60));
+        results.get_second_mut(elapsed_ms).bulks.record_latency(acknowledgements_ms[index]);
+        cpu_seconds += cores_per_indexer[index] * results.settings.indexer_count as f64;
+        results.samples.push(ClusterSample { elapsed_ms, ..Default::default() });
+        results.samples[second as usize].indexers.cpu_seconds = Some(cpu_seconds);
+    }
+    results
+}
+
+#[test]
+fn isolation_is_measured_against_a_run_without_searches_and_not_against_the_cold_start() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, mut baseline) =
+        (directory.path().join("results.json"), create_ingest_results([350.0; 2], [1.0; 2]));
+    let settings = baseline.settings.clone();
+    write_report(&baseline, directory.path()).unwrap();
+    assert!(read_baseline(&path, &settings).is_err());
+    baseline.settings.has_searches = false;
+    write_report(&baseline, directory.path()).unwrap();
+    assert!(read_baseline(&path, &Settings { line_rate: 1.0, ..settings.clone() }).is_err());
+    let list_verdicts = |results: &Results| {
+        ["CPU over", "p99 over", "Acknowledgement, worst"].map(|name| find_figure(results, name).is_met)
+    };
+    for (acknowledgements_ms, cores_per_indexer, is_met) in
+        [([3_600.0, 500.0], [1.8, 1.4], false), ([500.0, 360.0], [1.8, 1.2], true)]
+    {
+        let mut results = create_ingest_results(acknowledgements_ms, cores_per_indexer);
+        assert_eq!(list_verdicts(&results), [None, None, Some(is_met)]);
+        results.baseline = Some(read_baseline(&path, &settings).unwrap());
+        assert_eq!(list_verdicts(&results), [Some(is_met); 3]);
+    }
+}
+
+#[test]
+fn fill_bytes_of_a_full_hour_end_where_the_hot_services_change() {
+    let mut results = Results::new(&Settings::for_profile(Profile::Tenth), 0);
+    for (second, byte_count) in [(180.0, 0.0), (270.0, 90.0 * 200.0), (360.0, 1e6)] {
+        let mut sample = ClusterSample { elapsed_ms: second * 1e3, ..Default::default() };
+        sample.indexers.counters.insert("indexer_operations".to_owned(), second);
+        sample.normal_searchers.counters = FILL_COUNTERS.map(|name| (name.to_owned(), byte_count)).into();
+        results.samples.push(sample);
+    }
+    assert_eq!(find_figure(&results, "Fill bytes").measured, "600 B");
 }
 
 #[test]

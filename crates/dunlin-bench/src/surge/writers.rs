@@ -49,6 +49,13 @@ pub struct Bulk {
     last_line: (usize, Line),
 }
 
+impl Bulk {
+    /// Shortens the response from about 160 bytes a line to 26.
+    pub fn request_only_statuses(&mut self) {
+        self.request.path += "?filter_path=errors,items.*.status,items.*.error";
+    }
+}
+
 /// Returns `None` if the bulk has no line.
 pub fn render_bulk(dataset: &Dataset, plan: BulkPlan, has_ids: impl Fn(&Service) -> bool) -> Option<Bulk> {
     let BulkPlan { shipper_index, ref time_range_ms, ref delays_ms, .. } = plan;
@@ -144,7 +151,7 @@ async fn run_shipper(generator: Generator, shipper_index: usize, first_ms: i64, 
         sleep_until(dataset.start_ms as f64 + scheduled_ms).await;
         let plan = BulkPlan::append_to_ledger(&generator, shipper_index, time_range_ms.clone());
         if let Some(bulk) = render_bulk(dataset, plan, |service| service.has_client_ids) {
-            let should_probe = rng.f64() < probe_probability;
+            let should_probe = rng.f64() < probe_probability && dataset.settings.has_searches;
             if let Ok(permit) = permits.clone().try_acquire_owned() {
                 let generator = generator.clone();
                 tokio::spawn(async move {
