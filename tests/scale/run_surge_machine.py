@@ -39,6 +39,11 @@ def parse_counts(text: str) -> list[int]:
     return [int(count) for count in text.split(",")]
 
 
+def parse_ranges(text: str) -> list[int]:
+    bounds = (parse_counts(part.replace("-", ",")) for part in text.split(","))
+    return [index for pair in bounds for index in range(pair[0], pair[-1] + 1)]
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add_option = parser.add_argument
@@ -47,7 +52,11 @@ def parse_options() -> argparse.Namespace:
     add_option("--machine-index", type=int, required=True)
     add_option("--host-prefix", required=True)
     add_option("--machine-counts", type=parse_counts, required=True, help=",".join(ROLES))
+    # All heads are in one of the stores, which needs 8 cores at the size of `curlew`.
+    add_option("--machine-order", type=parse_ranges, default="0-9999", help="such as 0-2,9,4-8")
     add_option("--searchers-per-machine", type=parse_counts, default="1,1", help="normal,surge")
+    # A starting node sends several requests to every store, which one real bucket would not need.
+    add_option("--start-spread-seconds", type=float, default=0.0, help="over which the searchers start")
     add_option("--listen-host", default="0.0.0.0", help="in a rehearsal on one machine, this part's address")
     add_option("--output-dir", type=Path, required=True)
     add_option("--data-dir", type=Path, required=True)
@@ -94,7 +103,9 @@ class Machine:
         self.hosts: dict[str, list[str]] = {}
         for role, count in zip(ROLES, options.machine_counts, strict=True):
             first_index = sum(map(len, self.hosts.values()))
-            self.hosts[role] = [f"{options.host_prefix}{first_index + offset}" for offset in range(count)]
+            self.hosts[role] = [
+                f"{options.host_prefix}{index}" for index in options.machine_order[first_index:][:count]
+            ]
         self.host = f"{options.host_prefix}{options.machine_index}"
         self.role = next(role for role, names in self.hosts.items() if self.host in names)
         self.cores = sorted(os.sched_getaffinity(0))
@@ -168,7 +179,8 @@ class Machine:
             print(f"exit status {self.start_node(self.nodes[0], self.cores, arguments).wait()}")
 
     def run_searcher(self, address: str) -> None:
-        self.sleep_until(SEARCHER_START_S if self.role == "searcher" else RAMP_START_S)
+        start_s = SEARCHER_START_S if self.role == "searcher" else RAMP_START_S
+        self.sleep_until(start_s + random.random() * self.options.start_spread_seconds)
         core = self.cores[-1 - self.nodes.index(address) % len(self.cores)]
         process = self.start_node(address, [core], self.options.searcher_args)
         if self.role == "surge-searcher":

@@ -179,9 +179,11 @@ def find_longest_phase(search: dict[str, Any]) -> str:
         if 2 * search["leaf_total_ms"] < search["leaves_ms"]:
             return "gate or several rounds of leaves"
         prefix, phase = "leaf_", max(LEAF_PHASES, key=lambda phase: search[f"leaf_{phase}_ms"])
-    return prefix + (
-        max(SOURCES, key=lambda name: search[f"{prefix}{name}_ms"]) if phase == "load" else phase
-    )
+    if phase == "load":
+        source = max(SOURCES, key=lambda name: search[f"{prefix}{name}_ms"])
+        is_known = 3 * search[f"{prefix}{source}_ms"] >= search[f"{prefix}load_ms"]
+        return prefix + (source if is_known else "load (waiting for memory, or unfinished)")
+    return prefix + phase
 
 
 def print_slow_searches(title: str, searches: list[dict[str, Any]], duration_s: int) -> None:
