@@ -21,6 +21,8 @@ static AUTHENTICATOR: LazyLock<Authenticator> = LazyLock::new(|| Authenticator::
 
 pub fn count_bulk_actions(body: &Bytes, now: Timestamp) -> Result<usize> {
     let defaults = Action { index: Some("logs".into()), ..Action::default() };
+    // A repairing policy accepts more bodies, and counts their actions differently.
+    let _ = bulk::parse_bulk(body, &Action { is_repairable: true, ..defaults.clone() }, now);
     bulk::parse_bulk(body, &defaults, now).map(|plan| plan.get_action_count())
 }
 

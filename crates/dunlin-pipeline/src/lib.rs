@@ -6,6 +6,7 @@
 mod condition;
 mod document;
 mod dotted_keys;
+mod line_keys;
 mod path;
 mod pipeline;
 mod processors;

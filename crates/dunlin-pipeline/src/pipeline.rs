@@ -96,6 +96,7 @@ fn read_processor(node: Node, compiler: &mut Compiler) -> Result<Processor> {
             },
             _ => Operation::Transform(compile_transform(type_name, options, compiler)?),
         };
+        compiler.removals.parses_json |= type_name == "json";
         match &operation {
             Operation::Transform(transform) => transform.record_removals(&mut compiler.removals),
             Operation::Pipeline { name, ignores_missing } => {

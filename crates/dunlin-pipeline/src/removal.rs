@@ -5,6 +5,7 @@
 use bytes::Bytes;
 use dunlin_core::{ErrorKind, HashSet, Result};
 
+use crate::line_keys::LineKeys;
 use crate::path::{Path, Root};
 use crate::pipeline::PipelineSet;
 use crate::{DocumentKind, Metadata, PipelineRunner, RunOutcome};
@@ -17,6 +18,8 @@ pub(crate) struct Removals {
     overwritten: AffectedFields,
     /// Each with whether it may be missing.
     called_pipelines: Vec<(String, bool)>,
+    /// The strings of a line may then hold further keys.
+    pub parses_json: bool,
 }
 
 #[derive(Default)]
@@ -26,7 +29,7 @@ struct AffectedFields {
     keys: Vec<String>,
 }
 
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Removal {
     None,
     Filter,
@@ -51,10 +54,9 @@ impl AffectedFields {
         !self.has_any_field && self.keys.is_empty()
     }
 
-    fn affects_line(&self, line: &str) -> bool {
-        // An escape can spell any key, and `message` holds a line that has no keys.
-        let is_affected = |key: &String| key == "message" || line.contains(key) || line.contains("\\u");
-        self.has_any_field || self.keys.iter().any(is_affected)
+    fn affects_line(&self, line: &LineKeys) -> bool {
+        // `message` holds a line that has no keys.
+        self.has_any_field || self.keys.iter().any(|key| key == "message" || line.may_have_key(key))
     }
 }
 
@@ -84,13 +86,13 @@ impl Removals {
             own.keys.extend(added.keys);
         }
         self.called_pipelines.extend(other.called_pipelines);
+        self.parses_json |= other.parses_json;
     }
 
-    fn classify_line(&self, line: &str) -> Removal {
-        let has_keys = line.trim_start().starts_with('{');
+    fn classify_line(&self, line: &LineKeys) -> Removal {
         if self.overwritten.affects_line(line) {
             Removal::Overwrite
-        } else if self.filtered.affects_line(line) || !(has_keys || self.filtered.is_empty()) {
+        } else if self.filtered.affects_line(line) || (line.is_plain_text() && !self.filtered.is_empty()) {
             Removal::Filter
         } else {
             Removal::None
@@ -99,20 +101,21 @@ impl Removals {
 }
 
 impl PipelineSet {
-    /// What the pipelines `names`, and those that they call, could do to `line`, which need not be JSON.
-    fn find_removal(&self, names: &[impl AsRef<str>], line: &str) -> Result<Removal> {
+    /// What the pipelines `names`, and those that they call, could do to `source`, which need not be JSON.
+    fn find_removal(&self, names: &[impl AsRef<str>], source: &[u8]) -> Result<Removal> {
         let mut pending_names = Vec::from_iter(names.iter().map(AsRef::as_ref));
-        let (mut visited_names, mut removal) = (HashSet::default(), Removal::None);
+        let (mut visited_names, mut all_removals) = (HashSet::default(), Vec::new());
         while let Some(name) = pending_names.pop() {
             let removals = &self.get_pipeline(name)?.removals;
-            removal = Some(removals.classify_line(line)).filter(|other| *other > removal).unwrap_or(removal);
             for (name, may_be_missing) in &removals.called_pipelines {
                 if (!may_be_missing || self.has_pipeline(name)) && visited_names.insert(name) {
                     pending_names.push(name);
                 }
             }
+            all_removals.push(removals);
         }
-        Ok(removal)
+        let line = LineKeys::new(source, all_removals.iter().any(|removals| removals.parses_json));
+        Ok(all_removals.iter().map(|removals| removals.classify_line(&line)).max().unwrap_or(Removal::None))
     }
 }
 
@@ -126,7 +129,7 @@ impl PipelineRunner<'_> {
         metadata: &Metadata,
     ) -> Result<Bytes> {
         let pipelines = self.pipelines;
-        match pipelines.find_removal(names, &String::from_utf8_lossy(&source))? {
+        match pipelines.find_removal(names, &source)? {
             Removal::None => return Ok(source),
             Removal::Filter => {}
             Removal::Overwrite => return Ok(Bytes::new()),

@@ -76,7 +76,14 @@ fn failed_line_keeps_the_text_that_its_redactions_leave() {
     let redact = |field| json!({"gsub": {"field": field, "pattern": "secret", "replacement": "-"}});
     let remove = json!({"remove": {"field": "password", "ignore_missing": true}});
     let line = r#"{"message":"a secret"}"#;
+    let similar_keys = r#"{"@status":"\u001b the status: C:\\users","statuses":1}"#;
+    let (parse_json, hide_token) =
+        (json!({"json": {"field": "body"}}), json!({"set": {"field": "body.token", "value": "-"}}));
     for (processors, line, expected) in [
+        (json!([grok]), similar_keys, similar_keys),
+        (json!([grok]), r#"{"@status":"\u001b statuses"#, r#"{"@status":"\u001b statuses"#),
+        (json!([grok]), r#"{"st\u0061tus":"secret"}"#, ""),
+        (json!([parse_json, hide_token]), r#"{"body":"{'t\\u006fken': 'secret'}"}"#, ""),
         (json!([grok]), line, line),
         (json!([grok, redact("message")]), line, r#"{"message":"a -"}"#),
         (json!([grok, {"remove": {"field": "message", "if": "ctx.status == '401'"}}]), line, "{}"),

@@ -14,6 +14,7 @@ use dunlin_segment::{decode_raw_key, list_first_raw_members};
 use jiter::{Jiter, Peek};
 use serde_json::value::RawValue;
 
+use super::invalid_lines::is_json_after_escaping;
 use super::non_finite::quote_non_finite_numbers;
 use super::staged_item::PipelineStep;
 use crate::transport::Request;
@@ -24,6 +25,9 @@ use crate::transport::response::create_validation_error;
 const MAX_UPDATE_MEMBER_COUNT: usize = 1_024;
 /// Its members other than the documents. Their JSON tree takes up to 64 times as much.
 const MAX_UPDATE_OPTION_BYTES: usize = 256 << 10;
+
+const RSYSLOG_SEPARATORS: [&str; 4] =
+    [r#"","_type":""#, r#"","_parent":""#, r#"","pipeline":""#, r#"", "_id":""#];
 
 /// These URL parameters mean the same as the members of an action line.
 const MEMBER_PARAMETERS: [&str; 8] = [
@@ -114,14 +118,22 @@ impl<'a> Action<'a> {
     }
 
     /// rsyslog does not escape the values of an action line, so a quote or a backslash in one makes it invalid JSON.
-    /// Only the index name of such a line is read.
+    /// A value ends where rsyslog's spelling of another member starts.
     fn read_unescaped_line(&mut self, line: &'a [u8]) -> Option<()> {
         let text = str::from_utf8(line).ok().filter(|_| self.is_repairable && Json::parse(line).is_err())?;
-        let (kind, members) = text.strip_prefix(r#"{""#)?.split_once(r#"":{"_index":"#)?;
-        let values = members.trim().strip_prefix('"')?.strip_suffix(r#""}}"#)?;
-        self.kind = ActionKind::find(kind.as_bytes())
-            .filter(|kind| matches!(kind, ActionKind::Index | ActionKind::Create))?;
-        (self.index, self.id) = (values.split(r#"","#).next().map(Cow::from), None);
+        let (kind, members) = split_rsyslog_action(text)?;
+        let values = members.trim_end().strip_suffix(r#""}}"#)?;
+        let cut_value = |rest: &'a str| {
+            &rest[..RSYSLOG_SEPARATORS
+                .iter()
+                .filter_map(|separator| rest.find(separator))
+                .min()
+                .unwrap_or(rest.len())]
+        };
+        let [.., pipeline, id] =
+            RSYSLOG_SEPARATORS.map(|separator| Some(cut_value(values.rsplit_once(separator)?.1)));
+        (self.kind, self.index, self.id) = (kind, Some(cut_value(values).into()), id.map(str::to_owned));
+        self.pipeline = pipeline.map_or(PipelineStep::Default, PipelineStep::from_name);
         Some(())
     }
 
@@ -226,7 +238,11 @@ impl<'a> Action<'a> {
 
     /// Returns the item's action and source, given the document or the body of an update.
     pub fn read_body(&mut self, body: Bytes) -> Result<(ItemAction, Bytes)> {
-        let body = quote_non_finite_numbers(body);
+        let quoted_body = quote_non_finite_numbers(body.clone());
+        // A line that stays invalid is stored as it was sent.
+        let is_text =
+            self.is_repairable && quoted_body.len() != body.len() && !is_json_after_escaping(&quoted_body);
+        let body = if is_text { body } else { quoted_body };
         match self.kind {
             ActionKind::Index => Ok((ItemAction::Index, body)),
             ActionKind::Create => Ok((ItemAction::Create, body)),
@@ -282,6 +298,16 @@ impl<'a> Action<'a> {
         }
         Ok((ItemAction::Update { upsert, detect_noop }, document))
     }
+}
+
+/// Returns the kind, and the text from the value of `_index` on, if `text` starts like an action line of rsyslog.
+pub(super) fn split_rsyslog_action(text: &str) -> Option<(ActionKind, &str)> {
+    let read_kind = |kind: ActionKind| {
+        let members =
+            text.strip_prefix(r#"{""#)?.strip_prefix(kind.get_name())?.strip_prefix(r#"":{"_index":"#)?;
+        Some((kind, members.trim_start().strip_prefix('"')?))
+    };
+    read_kind(ActionKind::Index).or_else(|| read_kind(ActionKind::Create))
 }
 
 pub(crate) fn read_source_filter(node: Node) -> Result<SourceFilter> {

@@ -1,15 +1,16 @@
 //! `_bulk`.
 //!
 //! A bad document or action fails only its own item. The request fails as a whole, before any write, only if
-//! a line cannot be identified as an action, since the lines after it could not be paired.
+//! a line cannot be identified as an action, since the lines after it could not be paired. Under a repairing policy, such
+//! a line continues the previous document.
 
 use bytes::Bytes;
 use dunlin_core::{Error, Result, Timestamp};
-use dunlin_dsl::json::{JsonWriter, trim_body};
+use dunlin_dsl::json::{Json, JsonWriter, trim_body};
 use dunlin_segment::list_first_raw_members;
 use serde_json::json;
 
-use super::action::{Action, ActionKind};
+use super::action::{Action, ActionKind, split_rsyslog_action};
 use super::plan::{CompletedWrite, WritePlan, repair_body, reserve_write_memory};
 use super::receipt::{ReceiptFormat, write_failure};
 use super::text::decode_text;
@@ -77,6 +78,23 @@ fn is_action_line(line: &[u8]) -> bool {
         && Action::default().read_line(line).is_ok()
 }
 
+fn starts_like_rsyslog_action(line: &[u8]) -> bool {
+    str::from_utf8(line).is_ok_and(|text| split_rsyslog_action(text).is_some())
+}
+
+/// For the line after a document. An action with invalid options is told from a document's part by its `_index`.
+fn continues_document(line: &[u8]) -> bool {
+    let mut action = Action::default();
+    !starts_like_rsyslog_action(line)
+        && (action.read_line(line).is_err() || (action.error.is_some() && action.index.is_none()))
+}
+
+/// From the start of `first` to the end of `last`, which are slices of `body`.
+fn join_slices<'a>(body: &'a [u8], first: &[u8], last: &[u8]) -> &'a [u8] {
+    let get_offset = |pointer: *const u8| pointer.addr() - body.as_ptr().addr();
+    &body[get_offset(first.as_ptr())..get_offset(last.as_ptr_range().end)]
+}
+
 /// Skips blank lines, and accepts CRLF, a byte order mark and a missing final newline.
 pub(crate) fn parse_bulk(body: &Bytes, defaults: &Action, now: Timestamp) -> Result<WritePlan> {
     let mut line_start = 0;
@@ -88,7 +106,21 @@ pub(crate) fn parse_bulk(body: &Bytes, defaults: &Action, now: Timestamp) -> Res
     let defaults = Action { index: defaults.index.as_deref().map(Into::into), ..defaults.clone() };
     // Shippers repeat one action line for every document. A line with an id is rarely repeated.
     let mut previous: (&[u8], Action) = (b"", Action::default());
-    while let Some((line, line_number)) = lines.next() {
+    while let Some((mut line, mut line_number)) = lines.next() {
+        // rsyslog does not escape a line break in an index name or an id either.
+        if defaults.is_repairable
+            && !line.ends_with(b"}}")
+            && starts_like_rsyslog_action(line)
+            && Json::parse(line).is_err()
+        {
+            let mut last_part = line;
+            while !last_part.trim_ascii_end().ends_with(b"}}")
+                && let Some(next) = lines.next()
+            {
+                (last_part, line_number) = next;
+                line = join_slices(body, line, last_part);
+            }
+        }
         let mut action = if line == previous.0 { previous.1.clone() } else { defaults.clone() };
         if line != previous.0 {
             action.read_line(line).map_err(|error| {
@@ -100,13 +132,21 @@ pub(crate) fn parse_bulk(body: &Bytes, defaults: &Action, now: Timestamp) -> Res
                 previous = (line, action.clone());
             }
         }
-        let source = match action.kind {
+        let mut source = match action.kind {
             ActionKind::Delete => None,
             // If an action follows a blank line, that line was the document, and the item fails.
             _ => lines
                 .next_if(|&(line, number)| number == line_number + 1 || !is_action_line(line))
-                .map(|(line, _)| body.slice_ref(line.strip_suffix(b"\r").unwrap_or(line))),
+                .map(|(line, _)| line),
         };
+        while defaults.is_repairable
+            && let Some(first_part) = source
+            && let Some((part, _)) =
+                lines.next_if(|&(next_line, _)| next_line != line && continues_document(next_line))
+        {
+            source = Some(join_slices(body, first_part, part));
+        }
+        let source = source.map(|line| body.slice_ref(line.strip_suffix(b"\r").unwrap_or(line)));
         plan.add_action(action, source.unwrap_or_default())?;
     }
     if plan.get_action_count() == 0 {

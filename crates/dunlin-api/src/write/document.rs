@@ -18,7 +18,7 @@ pub(crate) async fn serve_index(request: &Request<'_>) -> Result<Reply> {
 /// request must not overwrite a document, or create an index for a body that cannot be stored.
 pub(crate) async fn serve_typed_index(request: &Request<'_>) -> Result<Reply> {
     let path = request.head.uri.path();
-    if !trim_body(&request.require_body()?).starts_with(b"{") {
+    if !trim_body(&request.require_body()?).starts_with(b"{") && !request.write_policy.repairs_invalid_lines {
         return Err(format_error!(
             InvalidDocument,
             "[{path}] is read as /{{index}}/{{type}}, but the body is not a JSON object"

@@ -94,6 +94,13 @@ pub(super) fn escape_control_characters(source: &[u8]) -> Option<Bytes> {
     (output.len() > source.len()).then(|| output.into())
 }
 
+pub(super) fn is_json_after_escaping(source: &[u8]) -> bool {
+    serde_json::from_slice::<serde::de::IgnoredAny>(
+        escape_control_characters(source).as_deref().unwrap_or(source),
+    )
+    .is_ok()
+}
+
 pub(super) fn is_repairable(item: &WriteItem) -> bool {
     matches!((&item.action, item.condition), (ItemAction::Index | ItemAction::Create, WriteCondition::None))
 }

@@ -99,7 +99,8 @@ impl StepRunner<'_> {
         }
         let mut metadata = Metadata { index: target_name.into(), id: id.as_deref().map(Into::into) };
         match action {
-            ItemAction::Update { upsert: Some(upsert), .. } if upsert == source => {
+            // With `doc_as_upsert`, the two are one slice of the body.
+            ItemAction::Update { upsert: Some(upsert), .. } if std::ptr::eq(&upsert[..], &source[..]) => {
                 self.process_source(name, source, DocumentKind::Whole, &mut metadata)?;
                 *upsert = source.clone();
             }

@@ -9,7 +9,9 @@ use dunlin_core::{Error, ErrorKind, Result};
 use http::header::{ACCEPT, CONTENT_TYPE, USER_AGENT};
 use http::request::Parts;
 use http::{Method, Uri};
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
+use super::invalid_lines::repair_name;
 use crate::security::{Access, Privileges};
 use crate::transport::routes::Handler;
 use crate::transport::{Reply, Request};
@@ -49,6 +51,17 @@ impl WritePolicy {
 
     /// Removes one of `PATH_PREFIXES` from the path and returns its policy. Without one, the headers decide.
     pub fn take_from(head: &mut Parts) -> Self {
+        let policy = Self::take_prefix(head);
+        if policy.on_transient_error != OnTransientError::Report
+            && head.method == Method::POST
+            && let Some(uri) = head.uri.path_and_query().and_then(|url| repair_document_url(url.as_str()))
+        {
+            head.uri = uri;
+        }
+        policy
+    }
+
+    fn take_prefix(head: &mut Parts) -> Self {
         let url = head.uri.path_and_query().map_or("", |url| url.as_str());
         for (prefix, policy) in PATH_PREFIXES {
             if let Some(rest) = url.strip_prefix(prefix).filter(|rest| rest.starts_with('/'))
@@ -106,6 +119,24 @@ impl WritePolicy {
             _ => MAX_WRITE_DURATION,
         }
     }
+}
+
+/// Without `bulkmode`, rsyslog puts the index name into the URL unescaped. `None` if `url` needs no repair.
+fn repair_document_url(url: &str) -> Option<Uri> {
+    let query_start =
+        ["?pipeline=", "?timeout=", "?parent="].iter().filter_map(|start| url.rfind(start)).max();
+    let (name, type_name) =
+        url[..query_start.unwrap_or(url.len())].trim_start_matches('/').rsplit_once('/')?;
+    let is_document_url = type_name == "_doc" || (type_name == "events" && !name.starts_with('_'));
+    if !is_document_url || name.contains("/_") || !(name.contains(['/', '?']) || name.starts_with('_')) {
+        return None;
+    }
+    let name = repair_name(&percent_decode_str(name).decode_utf8_lossy());
+    let query = &url[query_start.unwrap_or(url.len())..];
+    Uri::builder()
+        .path_and_query(format!("/{}/_doc{query}", utf8_percent_encode(&name, NON_ALPHANUMERIC)))
+        .build()
+        .ok()
 }
 
 /// Runs `handler`, and again after a timeout that wrote nothing if the request's policy has a retry timeout.

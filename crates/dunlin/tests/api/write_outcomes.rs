@@ -62,6 +62,8 @@ async fn write_outcomes() {
         applies_requirements_to_a_routed_name,
         lifts_the_step_limit_for_a_sender_that_cannot_split,
         separates_tenants,
+        reads_what_rsyslog_does_not_escape,
+        treats_an_equal_upsert_as_another_document,
         separates_a_tenant_from_services_with_its_name,
     );
 }
@@ -348,4 +350,49 @@ async fn separates_a_tenant_from_services_with_its_name(client: Client) {
     let indexes = client.fetch_json("GET /mixed-*", "").await;
     assert_eq!(std::collections::BTreeSet::from_iter(list_keys(&indexes)), expected.into());
     assert_eq!(client.count_documents("mixed-acme-api").await, 1);
+}
+
+async fn reads_what_rsyslog_does_not_escape(client: Client) {
+    let texts = [
+        "{\"message\":\"failed\"}\n  at Main.run\n\n{\"index\":\"web\"}",
+        "info: Brennan, nan, inf]",
+        "a\nb",
+    ];
+    let bulk = create_bulk(&[texts[0], "{\n\"message\": \"valid\"\n}", texts[1], texts[2]]);
+    client.fetch_json("POST /_rsyslog/multiline/_bulk", bulk).await;
+    let mut messages = collect_values(&list_sources(&client, "multiline").await, "/message");
+    messages.as_array_mut().unwrap().sort_by_key(|message| message.as_str().map(str::to_owned));
+    assert_eq!(messages, json!([texts[2], texts[1], "valid", texts[0]]));
+
+    put_pipeline(&client, "unescaped", json!([{"remove": {"field": "secret"}}])).await;
+    let format_line = |(name, id)| {
+        format!(
+            "{{\"index\":{{\"_index\": \"{name}\",\"pipeline\":\"unescaped\", \"_id\":\"{id}\"}}}}\n{{\"secret\":1}}\n"
+        )
+    };
+    let bulk = [("unescaped\\web", "1"), ("unescaped\nweb", "2"), ("unescaped_web", "a\"b")]
+        .map(format_line)
+        .concat();
+    for _ in 0..2 {
+        client.fetch_json("POST /_rsyslog/_bulk", &bulk).await;
+    }
+    for path in ["unescaped/web/_doc", "unescaped/web/events", "unescaped?web/_doc", "_unescaped_web/_doc"] {
+        client.fetch_json(&format!("POST /_rsyslog/{path}?pipeline=unescaped"), json!({"secret": 1})).await;
+    }
+    assert_eq!(list_sources(&client, "unescaped_web").await, json!(vec![json!({}); 7]));
+    client.fetch_json("POST /_rsyslog/single/events", "text").await;
+    assert_eq!(list_sources(&client, "single").await[0]["message"], "text");
+}
+
+async fn treats_an_equal_upsert_as_another_document(client: Client) {
+    put_pipeline(
+        &client,
+        "defaults",
+        json!([{"set": {"field": "state", "value": "open", "override": false}}]),
+    )
+    .await;
+    client.fetch_json("PUT /incidents/_doc/1", json!({"state": "resolved"})).await;
+    let update = json!({"doc": {"owner": "a"}, "upsert": {"owner": "a"}});
+    client.fetch_json("POST /incidents/_update/1?pipeline=defaults", update).await;
+    assert_eq!(list_sources(&client, "incidents").await, json!([{"state": "resolved", "owner": "a"}]));
 }
