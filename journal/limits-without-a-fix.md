@@ -8,6 +8,5 @@ Each of these was listed as a bug. `docs/guarantees.md` now states it as an assu
 | [Stopped clocks](bugs/stopped-clock-serves-old-state.md) serve old state | Without a clock or a message, a node cannot tell that it was paused. Only a store request in each search helps: 193 ms instead of 1.3 ms. |
 | [`create` outside the id window](bugs/create-duplicates-id.md) is stored twice | An exact answer needs memory or a scan for every id, so its cost grows with the index. That is `id_window: -1`, and the default for plain indexes. |
 | [Two rows of 0.1.0](bugs/delete-by-query-restores-overwrite.md) for one id | An overwrite and a duplicate `create` left the same bytes. |
-| [A large bulk of conditional updates](bugs/interleaved-updates-never-finish.md) gets 503, partly applied | A bulk is no transaction, and 503 says so. Each condition needs the preceding version, so gigabytes are merged in turn, and some bulk exceeds any timeout. A retry is safe, since the applied conditions conflict. |
 
 On a [saturated catalog](bugs/usage-rows-lack-sizes.md), a usage table shows `-` for a size that it could not measure, and a storage quota applies late. Neither gives a wrong number, so both stay among the delays.

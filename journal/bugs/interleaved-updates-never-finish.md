@@ -10,8 +10,7 @@ Found by an independent model's test of the fixes of the write path.
 
 - **Considered, not built:** a still larger record [stalls other tenants](../large-updates.md). Grouping every bulk would change the sequence numbers of ordinary ones.
   Log records that hold the partial documents would need a new format.
-- **Also open,** by the code: the updates before a document's last condition are still merged one at a time, and no record extends before a batch's last condition.
-  16,000 updates that alternate between two documents of 15 MB, and then one with `if_seq_no` for each, got 503 after 314 s. That has no script, since it writes gigabytes for 5 minutes.
+- Conditions among such updates are covered by [a later fix](conditions-slow-large-updates.md).
 - **Cost** of the grouping: the returned items keep their order only for each document, and among the last items of all documents. They get another 5 minutes.
   An `if_seq_no` that predicts the number of an earlier item of the same bulk therefore gets 409: 1,440 of 2,000 updates of ten 1 MB documents did, and none of 20,000 with 1 KB documents.
   Conditions from earlier responses and external versions all held in a grouped bulk. Predictions are not exempt from grouping: consecutive numbers are not promised,
