@@ -15,7 +15,7 @@ pub(crate) enum LineKeys {
 impl LineKeys {
     pub fn new(source: &[u8], has_keys_in_strings: bool) -> Self {
         let (arena, mut keys) = (Bump::new(), HashSet::default());
-        if !has_keys_in_strings && let Ok(object @ Value::Object(_)) = Value::parse(source, &arena) {
+        if !has_keys_in_strings && let Ok(object @ Value::Object(_)) = Value::parse(source, &arena, false) {
             collect_keys(&object, &mut keys);
             return Self::Parsed(keys);
         }
