@@ -37,6 +37,7 @@ RELEASED_FIXTURE_HASHES = {
     "bucket-v6.zip": "495039297ba80d338e27dabb66582e1e22203c4d9f0adf41e44800cc8fb383ab",
     "bucket-v7.zip": "ca3fe708eaf9b28a5c1a82284fd708d768de9f1d63c4bd9365e1f7c63f93c1f9",
     "segment-v5.bin": "30382248e49ad7366c396d562542a87a7c26371e1efc7c27a797abaf9e4aa6c2",
+    "bucket-v8.zip": "4fad55186d89fc1850418379086bda7240ad2e062242d1cbd7eafc502e773858",
 }
 
 
@@ -121,8 +122,7 @@ def test_fields_of_an_earlier_release_keep_their_reading(tmp_path: Path) -> None
                 for name in expected
             }
 
-        assert fetch_readings()["mixed29"] == readings["mixed"]
-        wait_until(lambda: fetch_readings() == expected, "the older segments are sampled")
+        assert fetch_readings() == expected
         cluster.create_client(nodes[1]).fetch_json("POST /logs/_doc", {"mixed0": "word", "quoted0": 7})
         assert cluster.stop_nodes(nodes) == [0, 0]
         nodes = cluster.start_nodes("indexer", "searcher")

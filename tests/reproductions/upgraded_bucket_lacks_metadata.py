@@ -4,8 +4,6 @@ Trigger: the fixture is a bucket in which 0.3.0 received `create_indexes`. It co
 Control: this version receives those requests.
 """
 
-# Expected failure: always
-
 import zipfile
 from pathlib import Path
 from typing import Any

@@ -106,6 +106,8 @@ pub(crate) enum Mutation {
         indexes: Vec<IndexUuid>,
         mapping: Mapping,
         source: Bytes,
+        /// Applied first, each to some of `indexes`.
+        declarations: Vec<(Vec<IndexUuid>, Mapping, Bytes)>,
     },
     UpdateSettings {
         indexes: Vec<IndexUuid>,
@@ -195,6 +197,12 @@ pub struct RedeliveryRequest {
 }
 
 declare_rpc!(219, RedeliveryRequest => ());
+
+/// Asks for the latest version of each index, and its shards. `None` for an index that the catalog lacks.
+#[derive(Serialize, Deserialize)]
+pub struct ListShardsRequest(pub Vec<IndexUuid>);
+
+declare_rpc!(222, ListShardsRequest => Vec<Option<(u64, Vec<dunlin_core::ShardId>)>>);
 
 /// Asks a searcher for the index of this exact name, and whether it is a data stream. The answer may be stale.
 #[derive(Serialize, Deserialize)]

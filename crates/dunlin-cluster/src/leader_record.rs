@@ -10,9 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, Role};
 
-/// Raise the version with that of the shard head. An earlier release then finds no leader, and so changes nothing.
-const LEADER_RECORD_FORMAT: RecordFormat =
-    RecordFormat { name: "leader record", magic: *b"DLCO", version: 3 };
+/// The layout is that of version 3.
+const LEADER_RECORD_FORMAT: RecordFormat = RecordFormat {
+    name: "leader record",
+    magic: *b"DLCO",
+    version: dunlin_store::layout::BUCKET_FORMAT_VERSION,
+};
 /// A node that misses more elections cannot confirm its lineage, and restarts.
 const MAX_EARLIER_TERM_COUNT: usize = 128;
 pub(crate) const MAX_LOST_WORKER_COUNT: usize = 64;
@@ -84,7 +87,7 @@ pub(crate) struct LeaderRecord {
 impl LeaderRecord {
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         LEADER_RECORD_FORMAT
-            .decode_record(bytes)
+            .decode_compatible_record(3, bytes)
             .or_else(|error| Self::decode_version_2(bytes).map_err(|_| error))
             .or_else(|error| Self::decode_version_1(bytes).map_err(|_| error.add_context(COORDINATOR_KEY)))
     }

@@ -9,12 +9,12 @@ use dunlin_schema::FirstValues;
 use dunlin_store::{Store, layout};
 
 use crate::IndexerConfig;
+use crate::format::entry::StoredFirstValues;
 use crate::format::entry::{ArrivalClass, Key, Segment, Value};
 use crate::format::format_object_key;
 use crate::format::head::Head;
 use crate::format::manifest::{Manifest, PageCache, fetch_pages};
 use crate::format::manifest_writer::ManifestWriter;
-use crate::migration::Seeding;
 
 /// Above any number that the owner of a benchmark's shard has used.
 const FIRST_NUMBER: u64 = 1 << 24;
@@ -58,7 +58,11 @@ pub async fn append_generated_segments(
             entry: Arc::new(SegmentEntry { summary, location, deletes: None }),
         };
         if uuids.insert(index.uuid) {
-            let value = Value::FirstValues(first_values, Seeding::Complete);
+            let value = Value::FirstValues(StoredFirstValues {
+                values: first_values,
+                tenant: Some(0),
+                ..Default::default()
+            });
             manifest.apply_change((Key::FirstValues(index.uuid), Some(value)))?;
         }
         for (key, value) in [

@@ -6,9 +6,9 @@ use dunlin_cluster::RpcServer;
 use dunlin_core::{MonotonicTime, Result, format_error};
 use dunlin_protocol::{
     BatchOutcomesRequest, BatchProgressRequest, ChangeIndexesRequest, CheckAdmissionRequest,
-    CheckDirectoryRequest, ExpungeDeletesRequest, GetRequest, ListDirectoriesRequest, ReadChunksRequest,
-    ReadLeaseRequest, ReadRowsRequest, RefreshRequest, RenewLeaseRequest, Rpc, SetViewRequest,
-    ShardStatusRequest, ViewRequest, ViewResponse, WriteBatch,
+    CheckDirectoryRequest, ExchangeKindsRequest, ExpungeDeletesRequest, GetRequest, ListDirectoriesRequest,
+    ReadChunksRequest, ReadLeaseRequest, ReadRowsRequest, RefreshRequest, RenewLeaseRequest, Rpc,
+    SetViewRequest, ShardStatusRequest, ViewRequest, ViewResponse, WriteBatch,
 };
 use futures::future::join_all;
 
@@ -81,6 +81,9 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
     });
     register_handler(node, server, |node, request: ChangeIndexesRequest| async move {
         node.wait_for_shard(request.shard).await?.change_indexes(request).await
+    });
+    register_handler(node, server, |node, request: ExchangeKindsRequest| async move {
+        node.wait_for_shard(request.shard).await?.answer_exchange(&request).await
     });
     register_handler(node, server, |node, request: RenewLeaseRequest| async move {
         node.wait_for_shard(request.shard).await?.renew_leases(request.objects).await

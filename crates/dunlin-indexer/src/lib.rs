@@ -33,6 +33,7 @@ mod segment_storage;
 mod shard;
 mod state;
 mod stream_sweep;
+mod table_budget;
 mod takeover;
 mod upload_monitor;
 mod upload_priority;

@@ -27,6 +27,7 @@ use crate::recovery::Recovery;
 use crate::segment_storage::SegmentStorage;
 use crate::shard::Shard;
 use crate::shard::id_hashes::MAX_READ_ID_COUNT;
+use crate::table_budget::TableBudget;
 use crate::upload_priority::UploadLimiter;
 use crate::view_pacing::ViewPacer;
 
@@ -59,6 +60,7 @@ pub(crate) struct Node {
     pub id_hash_bytes: ByteCounter,
     pub write_rates: Mutex<WriteRates>,
     pub tombstone_budget: Arc<dunlin_core::MemoryBudget>,
+    pub table_budget: Arc<TableBudget>,
     /// One permit per decoded continuation of a write batch.
     pub continuation_permits: Semaphore,
     pub builds: BuildLimiter,
@@ -127,6 +129,7 @@ impl Node {
             tombstone_budget: dunlin_core::MemoryBudget::new(
                 environment.get_memory_budget().get_capacity() / 2,
             ),
+            table_budget: TableBudget::new(environment.get_memory_budget()),
             continuation_permits: Semaphore::new(MAX_DECODED_CONTINUATION_COUNT),
             builds: BuildLimiter::new(environment, config.max_build_bytes),
             view_pacer: Mutex::default(),

@@ -480,7 +480,7 @@ fn restore_state(
     records: Vec<Vec<LogRecord>>,
 ) -> Result<ShardState> {
     let now = node.get_time();
-    let mut state = ShardState::load(head, manifest, epoch, now);
+    let mut state = ShardState::load(head, manifest, epoch, node.table_budget.clone(), now);
     for stored in checkpoints {
         let checkpoint = AppliedCheckpoint::new(stored.decode(head.shard)?, &node.checkpoint_bytes);
         state.restore_checkpoint(&checkpoint, &stored.live_positions, now);

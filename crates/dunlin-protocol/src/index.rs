@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dunlin_core::{GeneratedId, IndexUuid, SequenceNumber, ShardId, Timestamp};
-use dunlin_schema::Mapping;
+use dunlin_schema::{FirstValues, Mapping};
 use serde::{Deserialize, Serialize};
 
 use crate::declare_rpc;
@@ -70,6 +70,19 @@ pub enum IndexChange {
 }
 
 declare_rpc!(110, ChangeIndexesRequest => ());
+
+/// From another shard of the same indexes. The owner adopts the decided kinds of those paths that it has too. Idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExchangeKindsRequest {
+    pub shard: ShardId,
+    pub tables: Vec<(IndexUuid, FirstValues)>,
+    /// Answer only once a head has the adopted kinds, since the sender may then erase its own.
+    pub must_commit: bool,
+}
+
+// For each table, the shard's values of its paths. Those of a provisional path cover every write that the shard had
+// applied when the request arrived. `None` for an index whose stored segments have yet to be sampled.
+declare_rpc!(117, ExchangeKindsRequest => Vec<Option<FirstValues>>);
 
 /// Asks an indexer for the state of the shards that it serves.
 #[derive(Clone, Debug, Serialize, Deserialize)]

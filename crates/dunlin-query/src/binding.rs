@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use dunlin_core::{HashMap, Result, check_step};
 use dunlin_protocol::IndexMetadata;
-use dunlin_schema::{FieldKinds, JsonTypes, Mapping, PathKind, PathRule, ValueKind};
+use dunlin_schema::{FieldKinds, JsonTypes, Mapping, PathKind, PathRule, UnlistedPaths, ValueKind};
 
 use crate::plan::inferred::{InferredType, depends_on_types, get_typing_template, is_scalar_type};
 use crate::plan::predicate::DateTokens;
@@ -178,7 +178,8 @@ fn normalize_kind(mapping: &Mapping, path: &str, kind: PathKind) -> PathKind {
         ValueKind::FormattedDate => ValueKind::Date,
         first => return first.into(),
     };
-    let infer_field = |first| mapping.infer_field(path, PathKind { first, json_types: JsonTypes::FLOAT });
+    let infer_field =
+        |first| mapping.infer_field(path, PathKind { json_types: JsonTypes::FLOAT, ..PathKind::from(first) });
     if infer_field(common_kind) == infer_field(kind.first) { common_kind } else { kind.first }.into()
 }
 
@@ -217,7 +218,8 @@ fn bind_kinds<'a>(
     schemas: impl Iterator<Item = BoundSchema<'a>>,
     is_deletion: bool,
 ) -> Result<Vec<Arc<FieldKinds>>> {
-    let (mut tables, mut table_numbers) = (Vec::<(HashMap<&str, PathKind>, bool)>::new(), Vec::new());
+    let (mut tables, mut table_numbers) =
+        (Vec::<(HashMap<&str, PathKind>, UnlistedPaths)>::new(), Vec::new());
     let (mut numbers_by_schema, mut candidates_by_names) =
         (HashMap::default(), HashMap::<_, Vec<usize>>::default());
     for schema in schemas {
@@ -232,11 +234,11 @@ fn bind_kinds<'a>(
         for (path, kind) in named.iter_mut().chain(&mut others).filter(|_| !is_deletion) {
             *kind = normalize_kind(schema.mapping, path, *kind);
         }
-        let is_truncated = !schema.has_all_kinds();
-        if is_truncated || is_deletion || selection.has_tokenless_pattern {
+        let unlisted_paths = schema.kinds.map_or(UnlistedPaths::Any, FieldKinds::get_unlisted_paths);
+        if !schema.has_all_kinds() || is_deletion || selection.has_tokenless_pattern {
             named.append(&mut others);
         }
-        let key = (schema.get_identity().0, is_truncated, named.clone());
+        let key = (schema.get_identity().0, unlisted_paths, named.clone());
         let candidates = candidates_by_names.entry(key).or_default();
         let is_compatible = |number: &&usize| {
             others.iter().all(|(path, kind)| tables[**number].0.get(path).is_none_or(|other| other == kind))
@@ -244,20 +246,20 @@ fn bind_kinds<'a>(
         let number = candidates.iter().rev().take(MAX_COMPARED_TABLE_COUNT).find(is_compatible).copied();
         let number = number.unwrap_or_else(|| {
             candidates.push(tables.len());
-            tables.push((HashMap::from_iter(named), is_truncated));
+            tables.push((HashMap::from_iter(named), unlisted_paths));
             tables.len() - 1
         });
         tables[number].0.extend(others);
         numbers_by_schema.insert(schema.get_identity(), number);
         table_numbers.push(number);
     }
-    let create_table = |(kinds, is_truncated): (HashMap<_, _>, bool)| {
-        if kinds.is_empty() && !is_truncated {
+    let create_table = |(kinds, unlisted_paths): (HashMap<_, _>, _)| {
+        if kinds.is_empty() && unlisted_paths == UnlistedPaths::None {
             return FieldKinds::get_empty();
         }
         let mut kinds = PathKinds::from_iter(kinds);
         kinds.sort_unstable_by_key(|&(path, _)| path);
-        FieldKinds::from_sorted(kinds, is_truncated)
+        FieldKinds::from_sorted(kinds, unlisted_paths)
     };
     let tables = Vec::from_iter(tables.into_iter().map(create_table));
     Ok(table_numbers.into_iter().map(|number: usize| tables[number].clone()).collect())

@@ -24,8 +24,36 @@ static EMPTY_TABLE: LazyLock<Arc<FieldKinds>> = LazyLock::new(|| FieldKinds::fro
 pub struct PathKind {
     /// Of the first value that is no placeholder. It alone decides how the path's values are read.
     pub first: ValueKind,
-    /// Of all values so far. It only tells whether numbers are listed as `long` or as `double`.
+    /// Of all values so far. A fraction widens a `long` to a `double`, and other types show that a value may not fit.
     pub json_types: JsonTypes,
+    /// Another shard of the index may have an earlier value, so `first` is reliable only in the merge of all shards.
+    pub is_provisional: bool,
+    /// The shard's last review found no row with the path, and none has been recorded since.
+    pub is_unused: bool,
+}
+
+/// The paths that rows may have although a table lacks them. Variants are stored by position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum UnlistedPaths {
+    #[default]
+    None,
+    /// Only those longer than [`MAX_STORED_PATH_BYTES`].
+    Long,
+    /// The table has been full.
+    Any,
+}
+
+impl UnlistedPaths {
+    /// For a table that lacks `path`.
+    pub fn from_path(path: &str) -> Self {
+        if path.len() > MAX_STORED_PATH_BYTES { Self::Long } else { Self::Any }
+    }
+}
+
+impl From<bool> for UnlistedPaths {
+    fn from(is_truncated: bool) -> Self {
+        if is_truncated { Self::Any } else { Self::None }
+    }
 }
 
 impl PathKind {
@@ -37,13 +65,14 @@ impl PathKind {
 
     pub fn combine_with_later(self, later: Self) -> Self {
         let first = if self.first == ValueKind::Placeholder { later.first } else { self.first };
-        Self { first, json_types: self.json_types | later.json_types }
+        let is_unused = self.is_unused && later.is_unused;
+        Self { first, json_types: self.json_types | later.json_types, is_unused, ..self }
     }
 }
 
 impl From<ValueKind> for PathKind {
     fn from(first: ValueKind) -> Self {
-        Self { first, json_types: first.get_json_type() }
+        Self { first, json_types: first.get_json_type(), is_provisional: false, is_unused: false }
     }
 }
 
@@ -55,6 +84,11 @@ struct Entry {
     kind: PathKind,
 }
 
+/// What `path` adds to [`FieldKinds::count_path_bytes`].
+pub(crate) fn count_entry_bytes(path: &str) -> usize {
+    size_of::<Entry>() + path.len()
+}
+
 #[derive(PartialEq, Eq)]
 pub struct FieldKinds {
     version: u64,
@@ -62,7 +96,8 @@ pub struct FieldKinds {
     paths: Box<str>,
     /// Ascending by path.
     entries: Box<[Entry]>,
-    is_truncated: bool,
+    unlisted_paths: UnlistedPaths,
+    has_provisional_paths: bool,
 }
 
 impl Hash for FieldKinds {
@@ -75,7 +110,7 @@ impl std::fmt::Debug for FieldKinds {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let mut map = formatter.debug_map();
         map.entries(self.list_paths());
-        if self.is_truncated { map.finish_non_exhaustive() } else { map.finish() }
+        if self.is_truncated() { map.finish_non_exhaustive() } else { map.finish() }
     }
 }
 
@@ -88,18 +123,26 @@ impl FieldKinds {
     /// The paths of `kinds` are strictly ascending, and have at most [`MAX_STORED_PATH_BYTES`].
     pub fn from_sorted<'a>(
         kinds: impl IntoIterator<Item = (&'a str, PathKind)>,
-        is_truncated: bool,
+        unlisted_paths: impl Into<UnlistedPaths>,
     ) -> Arc<Self> {
+        let unlisted_paths = unlisted_paths.into();
         let (mut paths, mut hasher) = (String::new(), Xxh3Default::new());
         let append_path = |(path, kind): (&str, PathKind)| {
-            (path, kind.first as u8, kind.json_types).hash(&mut hasher);
+            (path, kind.first as u8, kind.json_types, kind.is_provisional, kind.is_unused).hash(&mut hasher);
             let entry = Entry { path_start: paths.len() as u32, path_length: path.len() as u16, kind };
             paths.push_str(path);
             entry
         };
-        let entries = kinds.into_iter().map(append_path).collect();
-        is_truncated.hash(&mut hasher);
-        let table = Self { version: hasher.digest(), paths: paths.into(), entries, is_truncated };
+        let entries: Box<[Entry]> = kinds.into_iter().map(append_path).collect();
+        (unlisted_paths as u8).hash(&mut hasher);
+        let has_provisional_paths = entries.iter().any(|entry| entry.kind.is_provisional);
+        let table = Self {
+            version: hasher.digest(),
+            paths: paths.into(),
+            entries,
+            unlisted_paths,
+            has_provisional_paths,
+        };
         SHARED_TABLES.intern_value(Arc::new(table))
     }
 
@@ -110,7 +153,20 @@ impl FieldKinds {
 
     /// Whether rows may have paths that are not listed.
     pub fn is_truncated(&self) -> bool {
-        self.is_truncated
+        self.unlisted_paths != UnlistedPaths::None
+    }
+
+    pub fn get_unlisted_paths(&self) -> UnlistedPaths {
+        self.unlisted_paths
+    }
+
+    /// Whether rows may have `path` even if it is not listed.
+    pub fn may_omit_path(&self, path: &str) -> bool {
+        self.unlisted_paths >= UnlistedPaths::from_path(path)
+    }
+
+    pub fn has_provisional_paths(&self) -> bool {
+        self.has_provisional_paths
     }
 
     pub fn count_paths(&self) -> usize {
@@ -143,8 +199,13 @@ impl FieldKinds {
         self.entries.iter().map(|entry| (self.get_path(entry), entry.kind))
     }
 
+    /// The memory of the paths and their kinds.
+    pub fn count_path_bytes(&self) -> usize {
+        self.paths.len() + size_of_val(&*self.entries)
+    }
+
     pub fn estimate_memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.paths.len() + size_of_val(&*self.entries)
+        size_of::<Self>() + self.count_path_bytes()
     }
 }
 
@@ -156,41 +217,51 @@ pub mod shared_kinds {
     use serde::de::Error as _;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::{FieldKinds, MAX_STORED_PATH_BYTES, PathKind};
+    use super::{FieldKinds, MAX_STORED_PATH_BYTES, PathKind, UnlistedPaths};
 
     /// Variants are stored by position.
     #[derive(Serialize, Deserialize)]
-    enum EncodedKinds<'a> {
+    enum EncodedKinds<'a, Kind> {
         /// The position of an earlier table of the same message.
         Reference(u64),
         Table {
             #[serde(borrow)]
-            kinds: Vec<(&'a str, PathKind)>,
-            is_truncated: bool,
+            kinds: Vec<(&'a str, Kind)>,
+            /// Release 0.5.0 stored a `bool`, whose encodings are those of `None` and `Long`.
+            unlisted_paths: UnlistedPaths,
         },
     }
 
     pub fn serialize<S: Serializer>(table: &Arc<FieldKinds>, serializer: S) -> Result<S::Ok, S::Error> {
         let encoded = match register_encoded_value(table) {
             Some(position) => EncodedKinds::Reference(position as u64),
-            None => {
-                EncodedKinds::Table { kinds: table.list_paths().collect(), is_truncated: table.is_truncated }
-            }
+            None => EncodedKinds::Table {
+                kinds: table.list_paths().collect(),
+                unlisted_paths: table.unlisted_paths,
+            },
         };
         encoded.serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<FieldKinds>, D::Error> {
-        match EncodedKinds::deserialize(deserializer)? {
+        deserialize_as::<PathKind, D>(deserializer)
+    }
+
+    /// For a table whose entries were encoded as `Kind`.
+    pub fn deserialize_as<'de, Kind: Deserialize<'de> + Into<PathKind>, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Arc<FieldKinds>, D::Error> {
+        match EncodedKinds::<Kind>::deserialize(deserializer)? {
             EncodedKinds::Reference(position) => find_decoded_value(position)
                 .ok_or_else(|| D::Error::custom(format_args!("no field kinds precede reference {position}"))),
-            EncodedKinds::Table { kinds, is_truncated } => {
+            EncodedKinds::Table { kinds, unlisted_paths } => {
                 if !kinds.is_sorted_by(|left, right| left.0 < right.0)
                     || kinds.iter().any(|(path, _)| path.len() > MAX_STORED_PATH_BYTES)
                 {
                     return Err(D::Error::custom("the paths of the field kinds are unsorted or too long"));
                 }
-                let table = FieldKinds::from_sorted(kinds, is_truncated);
+                let kinds = kinds.into_iter().map(|(path, kind)| (path, kind.into()));
+                let table = FieldKinds::from_sorted(kinds, unlisted_paths);
                 register_decoded_value(&table);
                 Ok(table)
             }

@@ -1,10 +1,11 @@
 //! Mappings, the stored kinds of undeclared fields, and the one function that gives a field its type. No I/O.
 //!
-//! A shard records each path's [`FirstValues`] as it builds segments. A search merges those of an index's shards into
-//! [`FieldKinds`], which with the [`Mapping`] form its [`IndexSchema`].
+//! A shard records each path's [`FirstValues`] as it builds segments, and the shards of an index then agree on each kind.
+//! A search merges those of an index's shards into [`FieldKinds`], which with the [`Mapping`] form its [`IndexSchema`].
 
 mod field_kinds;
 mod first_values;
+mod kind_counts;
 mod mapping;
 mod mapping_memory;
 mod migration;
@@ -17,8 +18,11 @@ pub mod shared_mapping;
 mod value_kind;
 pub mod write_options;
 
-pub use field_kinds::{FieldKinds, MAX_STORED_PATH_BYTES, MAX_STORED_PATH_COUNT, PathKind, shared_kinds};
-pub use first_values::{FirstValue, FirstValues};
+pub use field_kinds::{
+    FieldKinds, MAX_STORED_PATH_BYTES, MAX_STORED_PATH_COUNT, PathKind, UnlistedPaths, shared_kinds,
+};
+pub use first_values::{Evidence, FirstValue, FirstValues};
+pub use kind_counts::KindCounts;
 pub use mapping::{FieldMapping, FieldType, Mapping, TIMESTAMP_FIELD};
 pub use migration::{PARSER_VERSION, reparse_schema};
 pub use parse::{

@@ -48,7 +48,7 @@ pub enum FieldResolution {
     Excluded(&'static str),
     /// The field is not declared, and no row has a value in it.
     Absent,
-    /// The field is not declared and has no stored kind, but rows may have values in it: see [`FieldKinds::is_truncated`].
+    /// The field is not declared and has no stored kind, but rows may have values in it: see [`FieldKinds::may_omit_path`].
     /// Each value is read as [`Mapping::infer_field`] types its own kind.
     Untyped,
 }
@@ -86,7 +86,7 @@ impl IndexSchema {
         };
         match field {
             Some(field) => FieldResolution::Typed(field),
-            None if self.kinds.is_truncated() => FieldResolution::Untyped,
+            None if self.kinds.may_omit_path(path) => FieldResolution::Untyped,
             None => FieldResolution::Absent,
         }
     }

@@ -8,9 +8,8 @@ use crate::ValueKind::*;
 use crate::*;
 
 fn create_values(values: &[(&str, ValueKind, i64)]) -> FirstValues {
-    let values = values
-        .iter()
-        .map(|&(path, kind, arrival_time)| (path, FirstValue { kind: kind.into(), arrival_time }));
+    let values =
+        values.iter().map(|&(path, kind, arrival_time)| (path, FirstValue::from_arrival(kind, arrival_time)));
     FirstValues::default().record_values(values)
 }
 
@@ -82,4 +81,39 @@ fn decodes_any_damaged_encoding_without_a_panic() {
             assert!(kinds.list_paths().is_sorted_by_key(|(path, _)| path));
         }
     }
+}
+
+#[test]
+fn long_path_leaves_every_other_path_typed_or_absent() {
+    let long_path = "k".repeat(MAX_STORED_PATH_BYTES + 1);
+    let kinds = create_values(&[(&long_path, Integer, 1)]).get_kinds().clone();
+    let schema = IndexSchema { mapping: Arc::default(), kinds };
+    assert_eq!(schema.resolve_path("status"), FieldResolution::Absent);
+    assert_eq!(schema.resolve_path(&long_path), FieldResolution::Untyped);
+}
+
+#[test]
+fn decision_precedes_the_samples_of_all_shards_and_those_precede_arrivals() {
+    let create_table = |first: ValueKind, evidence| {
+        FirstValues::from_sorted([("a", FirstValue { kind: first.into(), evidence })], UnlistedPaths::None)
+    };
+    let create_sample = |kind, count| {
+        let mut counts = KindCounts::default();
+        counts.add_values(kind, count);
+        create_table(kind, Evidence::Sample(Arc::new(counts)))
+    };
+    let shards = [
+        create_table(Boolean, Evidence::Arrival(1)),
+        create_sample(Integer, 3),
+        create_sample(Text, 2),
+        create_sample(Text, 2),
+        create_table(Date, Evidence::Decided),
+    ];
+    let merge_shards = |count: usize| {
+        let kind =
+            FirstValues::merge_shards((0..).map(ShardId).zip(&shards[..count])).find_kind("a").unwrap();
+        (kind.first, kind.is_provisional)
+    };
+    let expected = [(Boolean, true), (Integer, true), (Integer, true), (Text, true), (Date, false)];
+    assert_eq!([1, 2, 3, 4, 5].map(merge_shards), expected);
 }

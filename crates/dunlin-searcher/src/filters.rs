@@ -1,6 +1,11 @@
-//! Folds the filters of aliases into a search's query, so that roots and leaves need not know of them.
+//! Folds the filters of aliases and of partial results into a search's query, so that roots and leaves need not know of them.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use dunlin_protocol::IndexMetadata;
 use dunlin_query::{BoolQuery, FieldPattern, FieldQuery, Literal, Predicate, Query, SearchRequest};
+use dunlin_schema::FieldKinds;
 
 use crate::SearchIndex;
 
@@ -19,19 +24,52 @@ pub(crate) fn combine_filters(indexes: &[SearchIndex]) -> Option<Query> {
         }
     }
     let create_clause = |(filter, names): (&Option<Query>, _)| {
-        let is_in_group = Query::Field(FieldQuery {
-            fields: vec![FieldPattern::new("_index", 1.0)],
-            predicate: Predicate::Terms(names),
-            tie_breaker: 0.0,
-            is_lenient: false,
-            checks_date_bounds: false,
-        });
+        let is_in_group = create_field_query("_index", Predicate::Terms(names));
         Query::Bool(BoolQuery {
             filter: [is_in_group].into_iter().chain(filter.clone()).collect(),
             ..BoolQuery::default()
         })
     };
     Some(match_any(groups.into_iter().map(create_clause).collect()))
+}
+
+fn create_field_query(name: &str, predicate: Predicate) -> Query {
+    Query::Field(FieldQuery {
+        fields: vec![FieldPattern::new(name, 1.0)],
+        predicate,
+        tie_breaker: 0.0,
+        is_lenient: false,
+        checks_date_bounds: false,
+    })
+}
+
+/// `request` for a snapshot that lacks a shard of each index at `incomplete_positions`. That shard may have the first value of a
+/// provisional path, so the rows with such a path are left out if `bound_kinds` shows that the request depends on its type.
+pub(crate) fn exclude_provisional_rows(
+    request: &Arc<SearchRequest>,
+    indexes: &[Arc<IndexMetadata>],
+    [stored_kinds, bound_kinds]: [&[Arc<FieldKinds>]; 2],
+    incomplete_positions: BTreeSet<usize>,
+) -> Arc<SearchRequest> {
+    let create_clause = |position: usize| {
+        let stored = stored_kinds.get(position).filter(|stored| stored.has_provisional_paths())?;
+        let paths = (bound_kinds.get(position)?.list_paths())
+            .filter(|(path, _)| stored.find_kind(path).is_some_and(|kind| kind.is_provisional));
+        let queries = Vec::from_iter(paths.map(|(path, _)| create_field_query(path, Predicate::Exists)));
+        let is_in_index =
+            create_field_query("_index", Predicate::Terms(vec![Literal::from_text(&indexes[position].name)]));
+        (!queries.is_empty()).then(|| {
+            Query::Bool(BoolQuery { filter: vec![is_in_index, match_any(queries)], ..BoolQuery::default() })
+        })
+    };
+    let must_not = Vec::from_iter(incomplete_positions.into_iter().filter_map(create_clause));
+    match must_not.is_empty() {
+        true => request.clone(),
+        false => Arc::new(add_filter(
+            SearchRequest::clone(request),
+            Some(Query::Bool(BoolQuery { must_not, ..BoolQuery::default() })),
+        )),
+    }
 }
 
 pub(crate) fn match_any(should: Vec<Query>) -> Query {

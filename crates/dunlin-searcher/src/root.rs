@@ -34,6 +34,7 @@ use futures::future::{maybe_done, try_join_all};
 use crate::dispatch::TaskGroup;
 use crate::fan_out::FanOut;
 use crate::fetch::FETCH_GRACE_PERIOD;
+use crate::filters::exclude_provisional_rows;
 use crate::leaf::{Execution, create_step_options, is_segment_failure};
 use crate::load_meter::RequestCost;
 use crate::messages::{LeafRequest, RootRequest, RootResponse, RootTarget, SegmentTask};
@@ -314,9 +315,13 @@ impl RootSearch<'_> {
             }
             view_failures.insert((part.index, part.shard), error.clone());
         }
+        let positions = view_failures.keys().map(|&(index, _)| index as usize).collect();
+        let request =
+            &exclude_provisional_rows(self.request, self.indexes, [stored_kinds, self.kinds], positions);
+        let search = RootSearch { request, ..*self };
         let (mut response, call_count) = tokio::select! {
             biased;
-            searched = self.search_and_fetch(snapshot, view_failures, may_restart) => searched?,
+            searched = search.search_and_fetch(snapshot, view_failures, may_restart) => searched?,
             never = async { Box::pin(self.node.views.renew_leases(snapshot)).await } => match never {},
         };
         self.set_field_kinds(&mut response, stored_kinds);

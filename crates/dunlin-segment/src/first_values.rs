@@ -8,7 +8,7 @@ use dunlin_date::{DateFormat, TimeZone};
 use dunlin_json::{Scalar, visit_scalars};
 use dunlin_schema::{
     FieldKinds, FirstValue, FirstValues, MAX_STORED_PATH_BYTES, MAX_STORED_PATH_COUNT, Mapping, PathKind,
-    TIMESTAMP_FIELD, ValueKind, is_placeholder,
+    TIMESTAMP_FIELD, UnlistedPaths, ValueKind, is_placeholder,
 };
 
 use crate::analyzer::convert_to_str;
@@ -84,7 +84,7 @@ pub fn inspect_first_values<'a>(
     mut visit_scalar: impl FnMut(&str, Scalar),
 ) -> Result<FirstValues> {
     let known_kinds = known.get_kinds();
-    let (mut path_count, mut is_truncated) = (known_kinds.count_paths(), known_kinds.is_truncated());
+    let (mut path_count, mut unlisted_paths) = (known_kinds.count_paths(), known_kinds.get_unlisted_paths());
     // Only values that change the table are kept, so the memory does not grow with `rows`.
     let (mut changed_kinds, mut values) = (HashMap::<String, PathKind>::default(), Vec::new());
     // Where the earlier row's scalars were in `known_kinds`. Most rows have the same paths in the same order.
@@ -94,7 +94,9 @@ pub fn inspect_first_values<'a>(
         visit_scalars(source, |path, scalar @ Scalar { text, is_string }| {
             visit_scalar(path, scalar);
             scalar_number += 1;
-            if path == TIMESTAMP_FIELD || is_truncated && path.len() > MAX_STORED_PATH_BYTES {
+            if path == TIMESTAMP_FIELD
+                || unlisted_paths != UnlistedPaths::None && path.len() > MAX_STORED_PATH_BYTES
+            {
                 return;
             }
             let current = changed_kinds.get(path).copied().or_else(|| {
@@ -103,13 +105,19 @@ pub fn inspect_first_values<'a>(
             });
             let is_storable = current.is_some()
                 || path_count < MAX_STORED_PATH_COUNT && path.len() <= MAX_STORED_PATH_BYTES;
-            if !is_storable && std::mem::replace(&mut is_truncated, true) {
-                return;
+            if !is_storable {
+                if unlisted_paths >= UnlistedPaths::from_path(path) {
+                    return;
+                }
+                unlisted_paths = UnlistedPaths::from_path(path);
             }
+            let is_first = current.is_none_or(|current| current.first == ValueKind::Placeholder);
             let kind = match is_string {
-                true if current.is_none_or(PathKind::may_gain_fraction) => {
+                // Finding the format takes a pass over the templates, which this arm does once per path.
+                true if is_first && !is_placeholder(text) => {
                     classify_string(text, load_detection_format(mapping, path).as_ref())
                 }
+                true if current.is_none_or(PathKind::may_gain_fraction) => classify_string(text, None),
                 true => ValueKind::Text,
                 false => parse_number(text.as_bytes(), 0)
                     .map_or(ValueKind::Boolean, |(number, ..)| number.get_type().get_default_kind()),
@@ -118,14 +126,14 @@ pub fn inspect_first_values<'a>(
             if current != Some(combined) {
                 path_count += usize::from(current.is_none() && is_storable);
                 changed_kinds.extend(is_storable.then(|| (path.to_owned(), combined)));
-                values.push((path.to_owned(), FirstValue { kind: kind.into(), arrival_time }));
+                values.push((path.to_owned(), FirstValue::from_arrival(kind, arrival_time)));
             }
         })?;
     }
     if values.is_empty() {
         return Ok(known.clone());
     }
-    Ok(known.record_values(values.iter().map(|(path, value)| (path.as_str(), *value))))
+    Ok(known.record_values(values.iter().map(|(path, value)| (path.as_str(), value.clone()))))
 }
 
 /// Collects the rows of a build that may change the index's [`FirstValues`].
@@ -151,11 +159,11 @@ impl<'a> NovelRows<'a> {
             let known = known_kinds.seek_kind(path, &mut position);
             let is_storable =
                 known_kinds.count_paths() < MAX_STORED_PATH_COUNT && path.len() <= MAX_STORED_PATH_BYTES;
-            if known.is_none() && !is_storable && known_kinds.is_truncated() {
+            if known.is_none() && !is_storable && known_kinds.may_omit_path(convert_to_str(path)) {
                 continue;
             }
             let json_type = column.value_type.get_default_kind().get_json_type();
-            if known.is_none_or(|known| !known.json_types.contains(json_type)) {
+            if known.is_none_or(|known| known.is_unused || !known.json_types.contains(json_type)) {
                 self.sequences.extend(column.get_rows().iter().copied().map(&get_sequence).min());
             }
             if column.value_type == ValueType::String

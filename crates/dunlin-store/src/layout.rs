@@ -30,6 +30,10 @@
 
 use dunlin_core::{Epoch, NodeId, ShardId, StreamId};
 
+/// The version of both the shard heads and the leader record. So an earlier release that would refuse the shards finds no leader,
+/// and changes nothing.
+pub const BUCKET_FORMAT_VERSION: u16 = 8;
+
 pub const LOG_PREFIX_COUNT: u64 = 4;
 pub const STRIPE_COUNT: usize = 2;
 pub const DATA_PREFIX_COUNT: u64 = 8;

@@ -117,7 +117,9 @@ fn declare_changed_fields(
             (Some(Some(before)), Some(Some(after))) => {
                 let [template_before, template_after] = [(current, &before), (updated, &after)]
                     .map(|(mapping, field)| mapping.rules[field.template_index?].get_template());
-                if (&before.mapping, template_before) == (&after.mapping, template_after) {
+                // A template without a type does not apply to such a number, which a declaration would stop from widening.
+                let is_exact_number = before.has_exact_numbers && after.has_exact_numbers;
+                if is_exact_number || (&before.mapping, template_before) == (&after.mapping, template_after) {
                     continue;
                 }
                 // A declared number, boolean or date would truncate or omit later values of other types.
@@ -163,6 +165,7 @@ pub(crate) async fn serve_mapping_update(request: &Request<'_>) -> Result<Reply>
     source = indexes.first().and_then(find_equal_source).map_or(source, Vec::from);
     let uuids = list_uuids(&indexes);
     let replaces_templates = dunlin_schema::strip_dynamic_templates(&source).is_some();
+    let mut declarations = Vec::new();
     if mapping.rules.iter().any(|rule| !rule.is_write_option()) || replaces_templates {
         let memory = request.reserve_memory(0)?;
         let indexes =
@@ -179,16 +182,17 @@ pub(crate) async fn serve_mapping_update(request: &Request<'_>) -> Result<Reply>
                     }
                 }
             }
-            let parse_source =
-                |(source, uuids): (Vec<u8>, _)| Ok((uuids, dunlin_schema::parse_mapping(&source)?, source));
+            let parse_source = |(source, uuids): (Vec<u8>, _)| {
+                Ok((uuids, dunlin_schema::parse_mapping(&source)?, source.into()))
+            };
             uuids_by_source.into_iter().map(parse_source).collect::<Result<Vec<_>>>()
         };
-        // These change no search, so it does not matter if the update itself is then refused.
-        for (uuids, declarations, source) in request.run_sized_job(byte_count, list_declarations).await? {
-            request.get_catalog_with_quota()?.update_mapping(uuids, declarations, source.into()).await?;
-        }
+        declarations = request.run_sized_job(byte_count, list_declarations).await?;
     }
-    request.get_catalog_with_quota()?.update_mapping(uuids, mapping, source.into()).await?;
+    request
+        .get_catalog_with_quota()?
+        .declare_and_update_mapping(declarations, uuids, mapping, source.into())
+        .await?;
     Ok(Reply::create_acknowledgement())
 }
 

@@ -114,9 +114,25 @@ impl CatalogClient {
         mapping: Mapping,
         mapping_source: Bytes,
     ) -> Result<()> {
+        self.declare_and_update_mapping(Vec::new(), indexes, mapping, mapping_source).await
+    }
+
+    /// Applies each of `declarations`, a mapping and its source, to some of `indexes`, and then the update: all or none.
+    pub async fn declare_and_update_mapping(
+        &self,
+        declarations: Vec<(Vec<IndexUuid>, Mapping, Bytes)>,
+        indexes: Vec<IndexUuid>,
+        mapping: Mapping,
+        mapping_source: Bytes,
+    ) -> Result<()> {
         self.send_index_mutation(
             &indexes,
-            Mutation::UpdateMapping { indexes: indexes.clone(), mapping, source: mapping_source },
+            Mutation::UpdateMapping {
+                indexes: indexes.clone(),
+                mapping,
+                source: mapping_source,
+                declarations,
+            },
         )
         .await
     }

@@ -122,6 +122,12 @@ impl CatalogService {
         service.register_handler(server, |ownership, request, _| async move {
             ownership.redeliver_changes(request).await
         });
+        service.register_reader(server, |state, ListShardsRequest(uuids)| {
+            let versions = uuids.into_iter().map(|uuid| Some(state.find_record(uuid)?.get_latest_version()));
+            Ok(versions
+                .map(|version| version.map(|version| (version.number, version.shards.to_vec())))
+                .collect())
+        });
         service.register_reader(server, |state, ListTemplatesRequest(kind, pattern)| {
             let templates = state.templates.values().filter(|template| template.kind == kind);
             Ok(templates

@@ -214,7 +214,10 @@ impl Transaction<'_> {
                 }
                 Ok(())
             }
-            Mutation::UpdateMapping { indexes, mapping, source } => {
+            Mutation::UpdateMapping { indexes, mapping, source, declarations } => {
+                for (indexes, mapping, source) in declarations {
+                    self.update_mapping(&self.select_existing(indexes), mapping, source, quota)?;
+                }
                 self.update_mapping(&self.select_existing(indexes), mapping, source, quota)
             }
             Mutation::UpdateSettings { indexes, settings } => {

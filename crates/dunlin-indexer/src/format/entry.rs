@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{Error, IdDirectory, IndexUuid, NodeId, Result, SegmentId, Timestamp, format_error};
+use dunlin_core::{
+    Error, IdDirectory, IndexUuid, NodeId, Result, SegmentId, ShardId, Timestamp, format_error,
+};
 use dunlin_protocol::{BatchOutcome, IndexMetadata, ObjectId, SegmentDeletes, SegmentEntry, SegmentLocation};
 use dunlin_schema::{FirstValues, Mapping};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::record::RowAddress;
-use crate::migration::Seeding;
+use crate::migration::{EarlierFirstValues, Seeding};
 
 /// It is stored, and an outcome with any other message is rewritten.
 const REDACTED_ERROR_MESSAGE: &str = "the operation failed in an earlier attempt of this request";
@@ -64,11 +66,23 @@ pub(crate) enum Value {
         number: u64,
     },
     Mapping(#[serde(with = "dunlin_schema::shared_mapping")] Arc<Mapping>),
-    /// Of the rows in the index's segments. Only an index of a release up to 0.4.0 lacks this entry.
-    FirstValues(FirstValues, Seeding),
+    /// How release 0.5.0 stored [`Self::FirstValues`].
+    EarlierFirstValues(EarlierFirstValues),
     /// When the paths that no segment has are removed from those. `None` until that is scheduled.
     PathReview(Option<Timestamp>),
     IdDirectory(StoredDirectory),
+    /// Of the rows in the index's segments. Only an index of a release up to 0.4.0 lacks this entry.
+    FirstValues(StoredFirstValues),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StoredFirstValues {
+    pub values: FirstValues,
+    pub seeding: Seeding,
+    /// They were damaged or missing when the index was sampled.
+    pub unread_segments: Vec<SegmentId>,
+    /// Whose share of memory the table uses. `None` if it is still that of release 0.5.0.
+    pub tenant: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,9 +97,11 @@ impl Value {
     /// or a field name.
     pub(super) fn needs_erasure(&self, replacement: Option<&Self>) -> bool {
         match (self, replacement) {
-            (Self::FirstValues(values, _), Some(Self::FirstValues(later, _))) => {
-                values.get_kinds().list_paths().any(|(path, _)| later.get_kinds().find_kind(path).is_none())
-            }
+            (Self::FirstValues(stored), Some(Self::FirstValues(later))) => stored
+                .values
+                .get_kinds()
+                .list_paths()
+                .any(|(path, _)| later.values.get_kinds().find_kind(path).is_none()),
             _ => matches!(self, Self::Catalog(_) | Self::FirstValues(..)),
         }
     }
@@ -126,12 +142,21 @@ pub(crate) struct IndexSettings {
     pub id_window_seconds: Option<u32>,
     #[serde(with = "dunlin_schema::shared_mapping")]
     pub mapping: Arc<Mapping>,
+    /// Empty after a takeover, until the catalog has been asked.
+    #[serde(skip)]
+    pub shards: Arc<[ShardId]>,
 }
 
 impl From<&IndexMetadata> for IndexSettings {
     fn from(metadata: &IndexMetadata) -> Self {
         let IndexMetadata { version, retention_seconds, id_window_seconds, ref mapping, .. } = *metadata;
-        Self { version, retention_seconds, id_window_seconds, mapping: mapping.clone() }
+        Self {
+            version,
+            retention_seconds,
+            id_window_seconds,
+            mapping: mapping.clone(),
+            shards: metadata.shards.as_slice().into(),
+        }
     }
 }
 

@@ -17,11 +17,13 @@ use serde::{Deserialize, Serialize};
 use super::arrival_history::ArrivalHistory;
 use super::entry::Change;
 use super::redundancy::{add_redundancy, select_record};
-use crate::migration::decode_earlier_head;
+use crate::migration::{convert_earlier_table, decode_earlier_head};
 
 /// Raise the version with that of any object that a head can reference, so that earlier releases refuse the shard.
-/// Version 6 may name a stream whose prefixes are not adjacent. Version 7 may list first values.
-pub(crate) const HEAD_FORMAT: RecordFormat = RecordFormat { name: "shard head", magic: *b"DLHD", version: 7 };
+/// Version 6 may name a stream whose prefixes are not adjacent. Version 7 may list first values, and version 8 has their
+/// present layout.
+pub(crate) const HEAD_FORMAT: RecordFormat =
+    RecordFormat { name: "shard head", magic: *b"DLHD", version: layout::BUCKET_FORMAT_VERSION };
 pub(crate) const CONCURRENT_READ_COUNT: usize = 64;
 
 /// One ownership whose stream may hold uncommitted operations, from `start` on.
@@ -78,7 +80,7 @@ impl Head {
     pub(crate) fn decode(shard: ShardId, bytes: Option<&Bytes>) -> Result<Self> {
         let Some(bytes) = bytes else { return Ok(Self { shard, ..Self::default() }) };
         let (key, (bytes, _)) = (layout::format_head_key(shard), select_record(shard, bytes));
-        let head = match HEAD_FORMAT.decode_compatible_record(5, bytes) {
+        let mut head = match HEAD_FORMAT.decode_compatible_record(5, bytes) {
             Ok((head, ownership_lease, arrival_history, pre_upgrade_epoch)) => {
                 Self { ownership_lease, arrival_history, pre_upgrade_epoch, ..head }
             }
@@ -87,6 +89,10 @@ impl Head {
         if head.shard != shard {
             return Err(format_error!(Corrupt, "{key} holds the head of shard {}", head.shard));
         }
+        head.recent_changes
+            .iter_mut()
+            .filter_map(|(_, value)| value.as_mut())
+            .for_each(convert_earlier_table);
         Ok(head)
     }
 }

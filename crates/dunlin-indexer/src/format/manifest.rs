@@ -14,6 +14,7 @@ use super::mapping_table::MappingTable;
 use super::page::{Page, find_page};
 pub(crate) use super::page::{PageCache, fetch_pages, list_page_errors};
 use super::tombstone_group::{TombstoneGroup, group_tombstones};
+use crate::migration::{EarlierTableSizes, limit_earlier_table};
 
 #[derive(Default)]
 pub(crate) struct Manifest {
@@ -33,11 +34,50 @@ pub(crate) struct Manifest {
 impl Manifest {
     /// `cache` holds every page of `head`.
     pub(crate) fn decode(head: &Head, cache: &PageCache) -> Result<Self> {
+        let mut sizes = EarlierTableSizes::default();
+        let is_within_limit = |value: &Value| {
+            sizes.add_value(value);
+            !sizes.exceeds_limit()
+        };
+        if let Some(manifest) = Self::decode_pages(head, cache, usize::MAX, is_within_limit)? {
+            return Ok(manifest);
+        }
+        for &object in &head.pages {
+            let (_, entries) =
+                Page::decode(head.shard, object, cache.get(&object).map_or(&[][..], |bytes| bytes))?;
+            entries.iter().for_each(|(_, value)| sizes.add_value(value));
+        }
+        let max_table_bytes = sizes.compute_table_limit();
+        tracing::warn!(shard = %head.shard, max_table_bytes, "the largest tables of field types lose their last paths");
+        Ok(Self::decode_pages(head, cache, max_table_bytes, |_| true)?.unwrap_or_default())
+    }
+
+    /// Shortens the tables of release 0.5.0 to `max_table_bytes`, as a change for the next commit. Returns `None` as soon
+    /// as `accepts_value` refuses a value of a page.
+    fn decode_pages(
+        head: &Head,
+        cache: &PageCache,
+        max_table_bytes: usize,
+        mut accepts_value: impl FnMut(&Value) -> bool,
+    ) -> Result<Option<Self>> {
         let (mut manifest, mut entries) = (Self::default(), Vec::new());
         let head_keys: BTreeSet<&Key> = head.recent_changes.iter().map(|(key, _)| key).collect();
         for &object in &head.pages {
             let bytes = cache.get(&object).map_or(&[][..], |bytes| bytes);
-            let (page, mut page_entries) = Page::decode(head.shard, object, bytes)?;
+            let (mut page, mut page_entries) = Page::decode(head.shard, object, bytes)?;
+            if !page_entries.iter().all(|(_, value)| accepts_value(value)) {
+                return Ok(None);
+            }
+            let limit_table = |(key, value): &mut (Key, Value)| {
+                limit_earlier_table(value, max_table_bytes).then(|| key.clone())
+            };
+            let shortened_keys = Vec::from_iter(page_entries.iter_mut().filter_map(limit_table));
+            // A commit decodes each page that it changes, so the copy in memory must not keep the whole tables.
+            if !shortened_keys.is_empty() {
+                page = Page::encode(head.shard, object, &page_entries)?;
+                manifest.changed_keys.extend(shortened_keys.iter().cloned());
+                manifest.replaced_definitions.extend(shortened_keys);
+            }
             manifest.pages.push(page);
             let is_final_tombstone =
                 |(key, _): &mut (Key, Value)| matches!(key, Key::Tombstone(..)) && !head_keys.contains(key);
@@ -59,7 +99,7 @@ impl Manifest {
         }
         manifest.tombstones.extend(group_tombstones(manifest.entries.iter()).into_iter().map(Arc::new));
         (manifest.mapping_table, manifest.index_values) = MappingTable::load_entries(&manifest.entries)?;
-        Ok(manifest)
+        Ok(Some(manifest))
     }
 
     /// Every index has a [`Value::Index`].

@@ -471,7 +471,13 @@ mod tests {
             let name = format!("{number}{}", "x".repeat(2 * PAGE_BYTES));
             let fields = [(name, FieldMapping::new(FieldType::Long))].into();
             let mapping = Arc::new(Mapping { fields, rules: Vec::new() }).intern_mapping();
-            IndexSettings { version, retention_seconds: Some(7), id_window_seconds: Some(9), mapping }
+            IndexSettings {
+                version,
+                retention_seconds: Some(7),
+                id_window_seconds: Some(9),
+                mapping,
+                shards: Arc::default(),
+            }
         };
         let mut random = fastrand::Rng::with_seed(1);
         let (mut writer, mut expected) = (Writer::new(), BTreeMap::new());

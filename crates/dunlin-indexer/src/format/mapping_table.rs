@@ -39,7 +39,13 @@ impl MappingTable {
             let mapping = table.add_reference(uuid, number).ok_or_else(|| {
                 format_error!(Corrupt, "the manifest lacks mapping {number} of index {uuid}")
             })?;
-            let settings = IndexSettings { version, retention_seconds, id_window_seconds, mapping };
+            let settings = IndexSettings {
+                version,
+                retention_seconds,
+                id_window_seconds,
+                mapping,
+                shards: Arc::default(),
+            };
             index_values.insert(uuid, Value::Index(Some(settings)));
         }
         Ok((table, index_values))
@@ -73,7 +79,7 @@ impl MappingTable {
     pub fn convert_change(&mut self, uuid: IndexUuid, mut value: Option<Value>) -> Vec<Change> {
         let (previous_number, mut changes) = (self.index_mapping_numbers.remove(&uuid), Vec::new());
         if let Some(Value::Index(Some(settings))) = value {
-            let IndexSettings { version, retention_seconds, id_window_seconds, mapping } = settings;
+            let IndexSettings { version, retention_seconds, id_window_seconds, mapping, .. } = settings;
             let number = self.numbers.get(&Arc::as_ptr(&mapping).addr()).copied().unwrap_or_else(|| {
                 let number = self.mappings.last_key_value().map_or(0, |(number, _)| number + 1);
                 self.insert_mapping(number, &mapping);

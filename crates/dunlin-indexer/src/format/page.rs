@@ -13,10 +13,11 @@ use super::format_object_key;
 use super::head::Head;
 use super::mirror::fetch_mirrored_object;
 use super::redundancy::{add_redundancy, select_record};
+use crate::migration::convert_earlier_table;
 
 /// Version 2 adds the entries of [`super::mapping_table`], and references to mappings. Version 3 adds [`super::redundancy`].
-/// Version 4 adds first values and id directories.
-const PAGE_FORMAT: RecordFormat = RecordFormat { name: "manifest page", magic: *b"DLMP", version: 4 };
+/// Version 4 adds first values and id directories. Version 5 has the present layout of first values.
+const PAGE_FORMAT: RecordFormat = RecordFormat { name: "manifest page", magic: *b"DLMP", version: 5 };
 const CONCURRENT_READ_COUNT: usize = 128;
 /// One of the catalog's pages may have 8 MiB.
 const CONCURRENT_CATALOG_READ_COUNT: usize = 32;
@@ -118,6 +119,7 @@ impl Page {
             let content = lz4_flex::decompress_size_prepended(&compressed)
                 .map_err(|error| format_error!(Corrupt, "cannot decompress the manifest page: {error}"))?;
             let mut entries: Entries = decode_message(&content)?;
+            entries.iter_mut().for_each(|(_, value)| convert_earlier_table(value));
             for (_, value) in entries.iter_mut().filter(|(key, _)| is_obsolete_key(key)) {
                 *value = Value::Catalog(Bytes::new());
             }

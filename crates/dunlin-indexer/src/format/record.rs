@@ -66,7 +66,8 @@ pub(crate) struct Row {
     pub timestamp: Timestamp,
     /// Empty for a generated id.
     pub id: Range<u32>,
-    /// Empty for the result of an update that the same record supersedes.
+    /// For the result of an update that the same record supersedes, the partial document, whose values may be first values.
+    /// Releases up to 0.5.0 left that empty.
     pub source: Range<u32>,
 }
 

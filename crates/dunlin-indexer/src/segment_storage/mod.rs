@@ -352,9 +352,9 @@ impl SegmentStorage {
         SegmentReader::open(summary, footer)
     }
 
-    /// Bounds the reads and the memory of the samples of a row group of each segment.
-    pub(crate) async fn acquire_sampling_permit(&self, entry: &SegmentEntry) -> Option<SemaphorePermit<'_>> {
-        let permit_count = entry.summary.byte_count.div_ceil(MIN_PACED_READ_BYTES).clamp(1, 16);
+    /// Bounds the reads and the memory of samples. `byte_count` is that of a segment or of its footer.
+    pub(crate) async fn acquire_sampling_permit(&self, byte_count: u64) -> Option<SemaphorePermit<'_>> {
+        let permit_count = byte_count.div_ceil(MIN_PACED_READ_BYTES).clamp(1, 16);
         self.sampling_permits.acquire_many(permit_count as u32).await.ok()
     }
 }

@@ -107,7 +107,7 @@ impl Shard {
                 if let Some(last_record) = records.last() {
                     let (sequence, jobs) =
                         (last_record.last_sequence, self.create_build_jobs(index, &records));
-                    builds.push((*uuid, sequence, ValueRecorder::new(index), records, jobs));
+                    builds.push((*uuid, sequence, ValueRecorder::new(&state, index), records, jobs));
                     guards.push(guard);
                 }
                 false

@@ -277,7 +277,7 @@ impl Shard {
                 || self.needs_early_commit(&state)
                 || (!state.changed_segments.is_empty() && self.has_many_fresh_bytes())))
             || objects.has_waiting_renewal()
-            || state.uncommitted_seeds.is_awaited
+            || state.table_work.is_commit_awaited()
             || !state.uploaded_objects.is_empty()
             || !self.commits.pinned_uploads.lock().is_empty()
     }
@@ -519,7 +519,7 @@ impl Shard {
         state: &mut ShardState,
         sequence: SequenceNumber,
     ) -> Snapshot {
-        state.uncommitted_seeds.start_commit();
+        state.table_work.start_commit();
         let changed_keys = std::mem::take(&mut state.changed_keys);
         let mut changes: Vec<Change> =
             changed_keys.into_iter().map(|key| (key.clone(), state.get_manifest_value(&key))).collect();
@@ -567,7 +567,7 @@ impl Shard {
     fn publish_commit(&self, sequence: SequenceNumber, uploads: &[Upload]) {
         let mut state = self.state.lock();
         state.committed_sequence = sequence;
-        state.publish_committed_seeds();
+        state.publish_committed_tables();
         while let Some(record) =
             state.uncommitted_records.pop_front_if(|record| record.last_sequence <= sequence)
         {

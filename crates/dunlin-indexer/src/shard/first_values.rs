@@ -1,47 +1,51 @@
-//! Keeps each index's first values in step with its stored segments. A refresh adds paths, and a review removes those
-//! that expiries and deletions have left without a row. See `journal/stored-field-types.md`.
+//! Adds the values of buffered rows to an index's first values, and makes views wait until those can be served.
+//! See `journal/one-type-per-field.md`.
 //!
-//! Invariants: the table changes only under the index's `publish_lock`. A path is removed only if no footer of a
-//! current segment has it, so the table always covers every row of a view.
+//! Invariant: recording begins with the oldest buffered row that the table does not cover, so refreshes and scans find the
+//! same first values, and may overlap.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{HashMap, HashSet, IndexUuid, Result, SegmentId, SequenceNumber};
-use dunlin_schema::{FirstValues, Mapping, TIMESTAMP_FIELD};
+use dunlin_core::{CpuPriority, IndexUuid, Result, SequenceNumber, Timestamp};
+use dunlin_schema::{FirstValues, Mapping};
 use dunlin_segment::record_first_values;
-use futures::future::try_join_all;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Shard;
 use crate::migration::Seeding;
-use crate::segment_storage::PinnedSegment;
-use crate::state::index::{BufferedWrites, Index, LiveSegment};
+use crate::state::first_values::TableStatus;
+use crate::state::index::{BufferedWrites, Index};
+use crate::state::views::ListChange;
+use crate::state::{IndexQueue, ShardState};
 
-/// The footers that one review reads at once.
-const BATCH_SEGMENT_COUNT: usize = 16;
-const CONCURRENT_REVIEW_COUNT: usize = 2;
+/// How long a view waits for the other shards of its index. Their own views then include the earlier values.
+const EXCHANGE_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// What a refresh needs of its index to add first values.
+/// What a refresh or a scan needs of its index to add first values.
 pub(super) struct ValueRecorder {
     pub tenant: u64,
     known: FirstValues,
     mapping: Arc<Mapping>,
+    has_one_shard: bool,
+    max_bytes: usize,
 }
 
 pub(super) struct RecordedValues {
-    pub values: FirstValues,
-    /// Whether a path may be only in rows that the refresh left out of its segments.
-    pub has_superseded_rows: bool,
+    known: FirstValues,
+    values: FirstValues,
+    /// Whether a path may be only in rows that no segment will have.
+    has_superseded_rows: bool,
 }
 
 impl ValueRecorder {
-    pub(super) fn new(index: &Index) -> Self {
+    pub(super) fn new(state: &ShardState, index: &Index) -> Self {
         Self {
             tenant: index.tenant,
             known: index.first_values.clone(),
             mapping: index.settings.mapping.clone(),
+            has_one_shard: index.settings.shards.len() == 1 && index.table.seeding == Seeding::Complete,
+            max_bytes: state.table_work.compute_limit(index),
         }
     }
 
@@ -60,140 +64,137 @@ impl ValueRecorder {
         };
         let values =
             record_first_values(&self.known, &self.mapping, sequences.into_iter().filter_map(find_row))?;
+        let values = values.limit_bytes(self.known.get_kinds(), self.max_bytes);
         let has_deletes = |record: &BufferedWrites| !record.get_writes().superseded_rows.is_empty();
-        Ok((values != self.known)
-            .then(|| RecordedValues { values, has_superseded_rows: records.iter().any(has_deletes) }))
+        Ok((values != self.known).then(|| RecordedValues {
+            values: if self.has_one_shard { values.decide_values() } else { values },
+            known: self.known,
+            has_superseded_rows: records.iter().any(has_deletes),
+        }))
+    }
+}
+
+impl RecordedValues {
+    /// See [`ShardState::set_first_values`].
+    pub(super) fn apply_to(
+        &self,
+        state: &mut ShardState,
+        uuid: IndexUuid,
+        now: Timestamp,
+    ) -> Option<ListChange> {
+        let values = state.indexes.get(&uuid)?.first_values.record_changes(&self.known, &self.values);
+        if self.has_superseded_rows {
+            state.request_path_review(uuid);
+        }
+        state.set_first_values(uuid, &values, now)
     }
 }
 
 impl Shard {
-    /// The segments of the index that `is_selected` accepts, with the newest rows first.
-    pub(crate) fn list_segment_ids(
-        &self,
-        uuid: IndexUuid,
-        is_selected: impl Fn(&SegmentId) -> bool,
-    ) -> Vec<SegmentId> {
-        let mut keys: Vec<_> = {
+    /// Makes the tables of `uuids` cover every write that has been applied. It builds no segment.
+    pub(super) async fn scan_buffers(&self, uuids: Vec<IndexUuid>) -> Result<()> {
+        if uuids.is_empty() {
+            return Ok(());
+        }
+        let (sequence, position) = {
             let state = self.state.lock();
-            let segments = state.indexes.get(&uuid).into_iter().flat_map(|index| &index.segments);
-            let summaries = segments.map(|live| &live.segment.entry.summary);
-            summaries
-                .map(|summary| (summary.max_sequence, summary.id))
-                .filter(|key| is_selected(&key.1))
-                .collect()
+            (state.applied_sequence, state.get_last_position())
         };
-        keys.sort_unstable();
-        keys.into_iter().rev().map(|(_, id)| id).collect()
+        self.wait_until_durable(position).await?;
+        let scans = stream::iter(uuids).map(|uuid| self.scan_buffer(uuid, sequence));
+        scans.buffer_unordered(self.node.environment.get_core_count()).try_collect().await
     }
 
-    /// Those of `ids` that the index still has.
-    pub(crate) fn pin_segments(&self, uuid: IndexUuid, ids: &[SegmentId]) -> Vec<PinnedSegment> {
-        let state = self.state.lock();
-        let Some(index) = state.indexes.get(&uuid) else { return Vec::new() };
-        ids.iter().filter_map(|&id| index.get_segment(id)).map(LiveSegment::pin_segment).collect()
-    }
-
-    /// The history must be loaded.
-    pub(super) async fn run_path_reviews(self: &Arc<Self>) {
-        let node = &self.node;
-        // For each index whose last review took several batches, the segments in which it found the paths.
-        let mut sources_by_index = HashMap::<IndexUuid, HashSet<SegmentId>>::default();
-        let mut interval = Duration::ZERO;
-        self.wait_for_time(self.serving_time).await;
-        loop {
-            node.environment.sleep(std::mem::replace(&mut interval, node.config.maintenance_interval)).await;
-            let uuids = {
-                let mut state = self.state.lock();
-                sources_by_index.retain(|uuid, _| state.indexes.contains_key(uuid));
-                state.list_due_path_reviews(node.clock.get_arrival_time(), node.config.path_review_delay)
-            };
-            let start_review = |uuid| {
-                let sources = sources_by_index.remove(&uuid).unwrap_or_default();
-                async move { (uuid, self.review_paths(uuid, sources).await) }
-            };
-            let reviews = stream::iter(uuids).map(start_review).buffer_unordered(CONCURRENT_REVIEW_COUNT);
-            // A store outage or a release fails every review of a round.
-            let mut has_transient_error = false;
-            for (uuid, result) in reviews.collect::<Vec<_>>().await {
-                match result {
-                    Ok(sources) => sources_by_index.extend(sources.map(|sources| (uuid, sources))),
-                    Err(error)
-                        if error.kind.is_transient() && std::mem::replace(&mut has_transient_error, true) => {
-                    }
-                    Err(error) => {
-                        node.report_error(format_args!("reviewing the fields of index {uuid}"), &error);
-                        if !error.kind.is_transient() {
-                            self.state.lock().restart_path_review(uuid);
-                        }
-                    }
-                }
-            }
-        }
-    }
-
-    /// Reads footers until it has seen every path of the table, and otherwise removes the unseen ones. It begins with
-    /// `previous_sources`, and returns those for the next review if they would save reads.
-    async fn review_paths(
-        self: &Arc<Self>,
-        uuid: IndexUuid,
-        previous_sources: HashSet<SegmentId>,
-    ) -> Result<Option<HashSet<SegmentId>>> {
-        self.seed_all_segments(uuid).await?;
-        let Some((kinds, removal_count)) = self
-            .lock_served_state()?
-            .get_writable_index(uuid)
-            .map(|index| (index.first_values.get_kinds().clone(), index.removal_count))
-        else {
-            return Ok(None);
+    async fn scan_buffer(&self, uuid: IndexUuid, sequence: SequenceNumber) -> Result<()> {
+        let (recorder, mut records, scanned_sequence) = {
+            let state = self.lock_served_state()?;
+            let Some(index) = state.get_writable_index(uuid) else { return Ok(()) };
+            let records = index.buffer.list_records_through(sequence);
+            (ValueRecorder::new(&state, index), records, index.table.scanned_sequence)
         };
-        let mut unseen_paths = BTreeSet::from_iter(kinds.list_paths().map(|(path, _)| path));
-        let (mut read_ids, mut sources) = (HashSet::<SegmentId>::default(), HashSet::default());
-        let (mut has_unlisted_paths, mut guard) = (false, None);
-        while !unseen_paths.is_empty() {
-            let mut ids = self.list_segment_ids(uuid, |id| !read_ids.contains(id));
-            // Refreshes and merges add segments meanwhile. The last few are in memory, and are read under the lock.
-            if guard.is_none() && (ids.is_empty() || !read_ids.is_empty() && ids.len() <= BATCH_SEGMENT_COUNT)
-            {
-                guard = Some(self.lock_index(uuid).await);
-                continue;
-            } else if ids.is_empty() {
-                break;
-            }
-            ids.sort_by_key(|id| !previous_sources.contains(id));
-            for batch in ids.chunks(BATCH_SEGMENT_COUNT) {
-                let segments = self.pin_segments(uuid, batch);
-                let reads =
-                    segments.iter().map(|segment| self.node.segments.open_background_reader(&segment.entry));
-                for reader in try_join_all(reads).await? {
-                    for column in reader.list_columns().filter(|column| column.path != TIMESTAMP_FIELD) {
-                        if unseen_paths.remove(column.path) {
-                            sources.insert(reader.get_summary().id);
-                        }
-                        has_unlisted_paths = has_unlisted_paths || kinds.find_kind(column.path).is_none();
-                    }
-                    tokio::task::yield_now().await;
-                }
-                read_ids.extend(batch);
-                if unseen_paths.is_empty() {
-                    break;
-                }
-            }
+        records.retain(|record| record.last_sequence > scanned_sequence);
+        if records.is_empty() {
+            return Ok(());
         }
+        let tenant = recorder.tenant;
+        let record_all = move || {
+            let rows = records.iter().flat_map(|record| &record.get_writes().rows);
+            recorder.record_rows(&records, rows.map(|row| row.sequence).collect())
+        };
+        let recorded =
+            self.node.environment.run_tenant_job(CpuPriority::Foreground, tenant, record_all).await??;
         let mut state = self.lock_served_state()?;
-        let Some(index) = state.get_writable_index(uuid) else { return Ok(None) };
-        let has_lost_rows = index.removal_count != removal_count;
-        if !unseen_paths.is_empty() {
-            let is_truncated = index.first_values.get_kinds().is_truncated() && has_unlisted_paths;
-            let values = index.first_values.retain_paths(|path| !unseen_paths.contains(path), is_truncated);
-            state.publish_first_values(uuid, values, Seeding::Complete);
+        let now = self.node.clock.get_arrival_time();
+        if let Some(change) = recorded.and_then(|recorded| recorded.apply_to(&mut state, uuid, now)) {
+            self.views.lock().apply_change(change);
+            state.indexes.entry(uuid).and_modify(|index| {
+                index.table.unbuilt_path_sequence = sequence.max(index.table.unbuilt_path_sequence)
+            });
         }
-        if has_lost_rows {
-            state.restart_path_review(uuid)
-        } else {
-            state.end_path_review(uuid)
+        // Otherwise a review has changed the table since, and needs these rows again.
+        if let Some(index) =
+            state.indexes.get_mut(&uuid).filter(|index| index.table.scanned_sequence == scanned_sequence)
+        {
+            index.table.scanned_sequence = sequence;
         }
-        Ok((sources.len() < read_ids.len()
-            && (read_ids.len() > BATCH_SEGMENT_COUNT || !previous_sources.is_empty()))
-        .then_some(sources))
+        Ok(())
+    }
+
+    /// Waits until the queue that `get_queue` selects has an index, and takes it.
+    pub(crate) async fn take_queued_index(
+        &self,
+        get_queue: fn(&mut ShardState) -> &mut IndexQueue,
+    ) -> IndexUuid {
+        let signal = self.state.lock().table_work.signal.clone();
+        loop {
+            let notified = signal.notified();
+            if let Some(uuid) = get_queue(&mut self.state.lock()).take_next() {
+                return uuid;
+            }
+            notified.await;
+        }
+    }
+
+    fn has_table_status(&self, uuids: &[IndexUuid], is_match: fn(&TableStatus) -> bool) -> bool {
+        let state = self.state.lock();
+        uuids.iter().filter_map(|uuid| state.indexes.get(uuid)).any(|index| is_match(&index.table))
+    }
+
+    /// Returns once a head has the present tables of `uuids`.
+    pub(super) async fn commit_tables(&self, uuids: &[IndexUuid]) -> Result<()> {
+        let number = {
+            let mut state = self.state.lock();
+            let indexes = uuids.iter().filter_map(|uuid| state.indexes.get(uuid));
+            let number = indexes.map(|index| index.table.commit_number).max().unwrap_or_default();
+            state.table_work.awaited_commit_number = number.max(state.table_work.awaited_commit_number);
+            number
+        };
+        self.request_commit();
+        self.wait_until(|| self.state.lock().table_work.confirmed_commit_count >= number).await
+    }
+
+    /// Waits for what `TableStatus::blocks_views` of `uuids` stands for. A refresh may make it true again.
+    pub(crate) async fn seed_for_view(self: &Arc<Self>, uuids: &[IndexUuid]) -> Result<()> {
+        if !self.has_table_status(uuids, TableStatus::blocks_views) {
+            return Ok(());
+        }
+        {
+            let work = &mut self.state.lock().table_work;
+            let queued_indexes = uuids.iter().filter_map(|uuid| work.background_samples.indexes.take(uuid));
+            work.requested_samples.indexes.extend(queued_indexes);
+            work.signal.notify_waiters();
+        }
+        self.wait_until(|| !self.has_table_status(uuids, |status| status.seeding != Seeding::Complete))
+            .await?;
+        if self.has_table_status(uuids, |status| status.awaits_commit) {
+            self.commit_tables(uuids).await?;
+        }
+        let exchange = self.wait_until(|| !self.has_table_status(uuids, |status| status.awaits_exchange));
+        self.node.environment.run_with_timeout(EXCHANGE_WAIT_TIMEOUT, exchange).await.unwrap_or_else(|| {
+            let mut state = self.state.lock();
+            uuids.iter().for_each(|&uuid| state.end_exchange_wait(uuid));
+            self.progress_signal.notify_waiters();
+            Ok(())
+        })
     }
 }

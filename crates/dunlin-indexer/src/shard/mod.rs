@@ -11,9 +11,12 @@ mod get;
 pub(crate) mod history;
 mod id_directories;
 pub(crate) mod id_hashes;
+mod kind_exchange;
+mod kind_sample;
 mod log_payload;
 mod maintenance;
 mod merge;
+mod path_review;
 mod phase;
 mod progress;
 mod read_leases;
@@ -33,7 +36,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub(crate) use commit::{Committer, STANDALONE_SEGMENT_BYTES};
 use dunlin_core::limits::OWNERSHIP_LEASE;
 use dunlin_core::{
-    Epoch, HashMap, IndexUuid, MonotonicTime, Result, SegmentId, SequenceNumber, ShardId, format_error,
+    Epoch, IndexUuid, MonotonicTime, Result, SegmentId, SequenceNumber, ShardId, format_error,
 };
 use dunlin_log::{LogPosition, LogWriter};
 use dunlin_protocol::{IndexStatistics, ShardStatus};
@@ -71,8 +74,6 @@ pub(crate) struct Shard {
     pub id_loader: IdLoader,
     pub admission_queues: AdmissionQueues,
     pub running_batches: RunningBatches,
-    /// Of the indexes whose newest segments are being sampled for their first values.
-    pub seeding_locks: Mutex<HashMap<IndexUuid, Arc<tokio::sync::Mutex<()>>>>,
     views: Arc<Mutex<Views>>,
     read_leases: Mutex<ReadLeases>,
     history: HistoryCell,
@@ -87,7 +88,7 @@ pub(crate) struct Shard {
     merges: MergeState,
     release: ReleaseState,
     /// Wakes all waiters after an advance, after a commit and at the end.
-    progress_signal: Notify,
+    pub progress_signal: Notify,
     /// Notified when `ShardState::unconfirmed_hot_indexes` gains an entry.
     retention_check_signal: Notify,
 }
@@ -141,7 +142,6 @@ impl Shard {
             id_loader: IdLoader::default(),
             admission_queues: AdmissionQueues::default(),
             running_batches: RunningBatches::default(),
-            seeding_locks: Mutex::default(),
             history: HistoryCell::default(),
             serving_time,
             phase: AtomicPhase::default(),
@@ -193,6 +193,7 @@ impl Shard {
                     directory_builder.run_directories(),
                     garbage_collector.run_maintenance(self.serving_time),
                     self.run_path_reviews(),
+                    self.run_seeding(),
                     warm_shard(&self, is_failover)
                 );
             }
@@ -202,6 +203,7 @@ impl Shard {
                 self.run_advances(),
                 self.run_flushes(),
                 self.run_retention_checks(),
+                self.run_exchanges(),
                 self.commits.head_copier.run_copies(node),
                 work_on_history
             )
@@ -221,6 +223,11 @@ impl Shard {
         if self.node.get_time() < time {
             self.node.environment.sleep_until(time).await;
         }
+    }
+
+    /// Fails if the ownership ends first.
+    pub(crate) async fn wait_until_served(&self) -> Result<()> {
+        self.wait_until(|| self.is_serving()).await
     }
 
     fn start_serving(self: &Arc<Self>) {

@@ -270,7 +270,7 @@ impl Shard {
             (
                 records,
                 jobs,
-                ValueRecorder::new(index),
+                ValueRecorder::new(&state, index),
                 Vec::from_iter(segments.iter().map(LiveSegment::pin_segment)),
             )
         };
@@ -397,7 +397,11 @@ impl Shard {
         state: &mut ShardState,
         refresh: Refresh,
     ) -> Option<(ListChange, impl Sized + use<>)> {
+        let table_change = (refresh.first_values.as_ref())
+            .and_then(|recorded| recorded.apply_to(state, refresh.index, self.node.clock.get_arrival_time()));
         let index = state.indexes.get_mut(&refresh.index)?;
+        let may_lose_path = index.table.unbuilt_path_sequence > index.refreshed_sequence
+            && !index.buffer.superseded_sequences.is_empty();
         index.refreshed_sequence = refresh.sequence;
         let removed_writes = index.buffer.remove_through(refresh.sequence);
         if index.deferred_deletes != refresh.deferred_deletes {
@@ -405,12 +409,8 @@ impl Shard {
             state.changed_keys.insert(Key::DeferredDeletes(refresh.index));
         }
         index.buffer_deferred_deletes(refresh.sequence);
-        let (mut change, mut needs_path_review) = (index.create_list_change(), false);
-        if let Some(recorded) = refresh.first_values {
-            (index.first_values, needs_path_review) = (recorded.values, recorded.has_superseded_rows);
-            state.changed_keys.insert(Key::FirstValues(refresh.index));
-            change = index.create_first_values_change();
-        }
+        let first_values = table_change.and_then(|change| change.first_values);
+        let mut change = ListChange { first_values, ..index.create_list_change() };
         for changed_entry in refresh.changed_entries {
             if let Some(live) = index.get_segment_mut(changed_entry.summary.id) {
                 // A commit may have changed the location meanwhile.
@@ -439,7 +439,7 @@ impl Shard {
         if index.buffer.records.is_empty() {
             state.buffered_indexes.remove(&refresh.index);
         }
-        if needs_path_review {
+        if may_lose_path {
             state.request_path_review(refresh.index);
         }
         state.record_list_change(&change);

@@ -11,12 +11,12 @@ use dunlin_core::{Epoch, HashMap, HashSet, IndexUuid, MonotonicTime, SegmentId, 
 use dunlin_protocol::{IndexStatistics, ObjectId};
 use dunlin_schema::FirstValues;
 
+use super::first_values::TableStatus;
 use super::id_filter::{IdFilter, IdHashes};
 use super::views::ListChange;
 use crate::accounting::{Reservation, WriteRate};
 use crate::format::entry::{IndexSettings, Segment};
 use crate::format::record::{IndexWrites, Row, RowAddress, convert_range};
-use crate::migration::Seeding;
 use crate::segment_storage::{PendingUpload, PinnedSegment};
 
 /// The writes of one log record or checkpoint, which the buffers of its indexes share.
@@ -214,13 +214,9 @@ pub(crate) struct Index {
     /// Superseded rows that may lie in a segment that cannot be read. They also form the buffer's first record, so
     /// no view of the index is served until a refresh has found them, while commits proceed.
     pub deferred_deletes: Vec<RowAddress>,
-    /// Of the operations up to `refreshed_sequence`.
+    /// Of the operations up to `refreshed_sequence`, and perhaps of later durable ones.
     pub first_values: FirstValues,
-    pub seeding: Seeding,
-    /// No head has the end of [`Seeding::Pending`] yet. A successor might sample other kinds, so no view is served.
-    pub has_uncommitted_seed: bool,
-    /// Counts the requests for a review of `first_values`.
-    pub removal_count: u32,
+    pub table: TableStatus,
     pub id_filter: IdFilter,
     pub last_lookup_time: MonotonicTime,
     /// When a batch last needed the ids outside the id window.
@@ -247,9 +243,7 @@ impl Index {
             client_id_count: 0,
             deferred_deletes: Vec::new(),
             first_values: FirstValues::default(),
-            seeding: Seeding::Complete,
-            has_uncommitted_seed: false,
-            removal_count: 0,
+            table: TableStatus::default(),
             id_filter: IdFilter::default(),
             last_exact_write_time: None,
             last_lookup_time: MonotonicTime::default(),
@@ -381,20 +375,13 @@ impl Index {
     pub(crate) fn create_list_change(&self) -> ListChange {
         let first_unrefreshed = self.buffer.records.front().map(|record| record.last_sequence);
         // An index without its first values lags behind every view.
-        let first_unrefreshed = (self.seeding == Seeding::Pending || self.has_uncommitted_seed)
-            .then(SequenceNumber::default)
-            .or(first_unrefreshed);
+        let first_unrefreshed = self.table.blocks_views().then(SequenceNumber::default).or(first_unrefreshed);
         ListChange { index: self.uuid, first_unrefreshed, ..ListChange::default() }
     }
 
     /// As [`Self::create_list_change`], with the first values.
     pub(crate) fn create_first_values_change(&self) -> ListChange {
-        let first_values = match self.seeding {
-            Seeding::Pending => None,
-            Seeding::Partial => Some(self.first_values.retain_paths(|_| true, true)),
-            Seeding::Complete => Some(self.first_values.clone()),
-        };
-        ListChange { first_values, ..self.create_list_change() }
+        ListChange { first_values: Some(self.first_values.clone()), ..self.create_list_change() }
     }
 
     /// Buffered writes count as if they had been refreshed.

@@ -5,7 +5,7 @@
 //! again changes nothing but the buffer, which `Index::refreshed_sequence` guards.
 
 pub(crate) mod checkpoint;
-mod first_values;
+pub(crate) mod first_values;
 pub(crate) mod get_memory;
 pub(crate) mod id_filter;
 pub(crate) mod id_window;
@@ -34,6 +34,7 @@ use dunlin_protocol::{ObjectId, SegmentEntry};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use self::first_values::TableWork;
 use self::index::{AppliedRecord, BufferedWrites, Index, LiveSegment};
 use self::tombstones::Tombstones;
 use self::views::{ListChange, Views};
@@ -44,6 +45,7 @@ use crate::format::head::Head;
 use crate::format::manifest::Manifest;
 use crate::format::record::{BatchRecord, Record};
 use crate::migration::Seeding;
+use crate::table_budget::TableBudget;
 
 /// How long the batches of a silent sender are remembered. A sender gives a batch up within `MAX_WRITE_DURATION`.
 const SENDER_LIFETIME: Duration = Duration::from_secs(3_600);
@@ -132,9 +134,7 @@ pub(crate) struct ShardState {
     pub is_catalog_loaded: bool,
     /// When each segment with deleted rows is rewritten without them.
     pub expunge_times: BTreeMap<(IndexUuid, SegmentId), Timestamp>,
-    pub uncommitted_seeds: first_values::UncommittedSeeds,
-    /// See [`Value::PathReview`].
-    path_reviews: BTreeMap<IndexUuid, Option<Timestamp>>,
+    pub table_work: TableWork,
     pub id_directories: BTreeMap<SegmentId, StoredDirectory>,
     /// The keys, other than those of segments and tombstones, that the next commit writes.
     pub changed_keys: BTreeSet<Key>,
@@ -150,7 +150,13 @@ pub(crate) struct ShardState {
 
 impl ShardState {
     /// The state that `head` and its `manifest` hold, for a new owner in `epoch`.
-    pub(crate) fn load(head: &Head, manifest: &Manifest, epoch: Epoch, now: MonotonicTime) -> Self {
+    pub(crate) fn load(
+        head: &Head,
+        manifest: &Manifest,
+        epoch: Epoch,
+        table_budget: Arc<TableBudget>,
+        now: MonotonicTime,
+    ) -> Self {
         let mut state = Self {
             epoch,
             pre_upgrade_epoch: head.pre_upgrade_epoch,
@@ -175,8 +181,7 @@ impl ShardState {
             catalog: BTreeMap::new(),
             is_catalog_loaded: false,
             expunge_times: BTreeMap::new(),
-            uncommitted_seeds: Default::default(),
-            path_reviews: BTreeMap::new(),
+            table_work: TableWork::new(table_budget),
             id_directories: BTreeMap::new(),
             changed_keys: BTreeSet::new(),
             changed_segments: BTreeMap::new(),
@@ -197,9 +202,7 @@ impl ShardState {
             state.buffered_indexes.extend(index.buffer.records.front().map(|_| index.uuid));
             let upserted = index.segments.iter().map(|live| live.segment.entry.clone()).collect();
             state.views.lock().apply_change(ListChange { upserted, ..index.create_first_values_change() });
-            if index.seeding != Seeding::Complete {
-                state.path_reviews.insert(index.uuid, Some(Timestamp::MIN));
-            }
+            state.table_work.resume_work(index);
         }
         state
     }
@@ -229,14 +232,16 @@ impl ShardState {
         match (key, value) {
             (Key::Index(uuid), Value::Index(settings)) => {
                 self.change_index(*uuid, settings.clone(), self.applied_sequence);
-                self.indexes.entry(*uuid).and_modify(|index| index.seeding = Seeding::Pending);
+                self.indexes.entry(*uuid).and_modify(|index| index.table.seeding = Seeding::Pending);
             }
-            (Key::FirstValues(uuid), Value::FirstValues(values, seeding)) => {
+            (Key::FirstValues(uuid), Value::FirstValues(stored)) => {
                 if let Some(index) = self.indexes.get_mut(uuid) {
-                    (index.first_values, index.seeding) = (values.clone(), *seeding);
+                    self.table_work.load_table(index, stored);
                 }
             }
-            (&Key::PathReview(uuid), &Value::PathReview(time)) => drop(self.path_reviews.insert(uuid, time)),
+            (&Key::PathReview(uuid), &Value::PathReview(time)) => {
+                self.table_work.path_reviews.insert(uuid, time);
+            }
             (&Key::IdDirectory(id), Value::IdDirectory(stored)) => {
                 drop(self.id_directories.insert(id, stored.clone()))
             }
@@ -278,10 +283,9 @@ impl ShardState {
                 self.expunge_times.get(&(uuid, id)).copied().map(Value::ExpungeTime)
             }
             Key::FirstValues(uuid) => {
-                let index = self.get_writable_index(*uuid)?;
-                Some(Value::FirstValues(index.first_values.clone(), index.seeding))
+                Some(Value::FirstValues(self.get_writable_index(*uuid)?.create_stored_values()))
             }
-            Key::PathReview(uuid) => self.path_reviews.get(uuid).copied().map(Value::PathReview),
+            Key::PathReview(uuid) => self.table_work.path_reviews.get(uuid).copied().map(Value::PathReview),
             Key::IdDirectory(id) => self.id_directories.get(id).cloned().map(Value::IdDirectory),
             Key::Segment(_) | Key::Object(_) | Key::Checkpoint(_) | Key::Tombstone(..) | Key::Mapping(_) => {
                 None
@@ -421,6 +425,9 @@ impl ShardState {
         }
         if index.buffer.records.len() == 1 {
             self.buffered_indexes.insert(index.uuid);
+            if index.settings.shards.len() > 1 && index.first_values.get_kinds().count_paths() == 0 {
+                self.table_work.request_exchange(index);
+            }
             self.views.lock().apply_change(index.create_list_change());
         }
     }

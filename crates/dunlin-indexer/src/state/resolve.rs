@@ -98,7 +98,8 @@ impl RequestProgress {
 
 enum Source {
     Payload(Range<u32>),
-    Updated(Bytes),
+    /// The merged document, and the range of the partial one.
+    Updated(Bytes, Range<u32>),
 }
 
 #[derive(Clone)]
@@ -242,6 +243,8 @@ struct Resolver<'a> {
     /// The stored rows that this record updates, and the length of their sources.
     rewritten_rows: dunlin_core::HashSet<SequenceNumber>,
     rewritten_bytes: usize,
+    /// The rows that this record's updates have written.
+    updated_rows: dunlin_core::HashSet<SequenceNumber>,
     /// The document and the source length of each of `rewritten_rows`.
     rewrites: Vec<(DocumentKey, usize)>,
     /// See `RequestProgress::needs_grouping`.
@@ -284,6 +287,7 @@ impl<'a> Resolver<'a> {
             first_provisional_sequence: None,
             rewritten_rows: Default::default(),
             rewritten_bytes: 0,
+            updated_rows: Default::default(),
             rewrites: Vec::new(),
             needs_grouping: false,
             is_extended: false,
@@ -491,7 +495,10 @@ impl<'a> Resolver<'a> {
                     return Ok(WriteReceipt { effect: WriteEffect::Noop, version, sequence, epoch });
                 }
                 let (source, timestamp) = merged.unwrap_or_else(|| (row.source.clone(), None));
-                Some((Source::Updated(source), timestamp.unwrap_or(row.address.timestamp)))
+                Some((
+                    Source::Updated(source, operation.source.clone()),
+                    timestamp.unwrap_or(row.address.timestamp),
+                ))
             }
             (Action::Update { upsert: Some(upsert), .. }, None) => {
                 let timestamp = read_timestamp(&payload[convert_range(upsert)], timestamp_format.as_deref())?;
@@ -577,7 +584,10 @@ impl<'a> Resolver<'a> {
                     }
                     Source::Payload(range) => (Bytes::new(), range),
                     // `finish_writes` stores it, unless a later operation of the batch supersedes the row.
-                    Source::Updated(bytes) => (bytes, 0..0),
+                    Source::Updated(bytes, partial_range) => {
+                        self.updated_rows.insert(sequence);
+                        (bytes, partial_range)
+                    }
                 };
                 let address = RowAddress { timestamp, sequence, location: None };
                 let row = FoundRow {
@@ -604,14 +614,12 @@ impl<'a> Resolver<'a> {
             match document {
                 Document::Absent(Some(version)) => tombstones.push((id, version)),
                 Document::Live(FoundRow { address, source, .. })
-                    if !source.is_empty() && address.sequence > self.state.applied_sequence =>
+                    if self.updated_rows.contains(&address.sequence) =>
                 {
                     let position = rows.partition_point(|row| row.sequence < address.sequence);
-                    if rows[position].source.is_empty() {
-                        let start = self.batch.payload.len() + updated_sources.len();
-                        updated_sources.extend_from_slice(&source);
-                        rows[position].source = start as u32..(start + source.len()) as u32;
-                    }
+                    let start = self.batch.payload.len() + updated_sources.len();
+                    updated_sources.extend_from_slice(&source);
+                    rows[position].source = start as u32..(start + source.len()) as u32;
                 }
                 _ => {}
             }

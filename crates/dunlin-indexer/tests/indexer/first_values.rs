@@ -1,10 +1,10 @@
 //! The kind of each path's first value, which views carry.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dunlin_catalog::{CatalogClient, IndexDefinition, IndexSettings};
 use dunlin_core::codec::measure_message;
 use dunlin_core::{ShardId, Timestamp};
 use dunlin_indexer::IndexerConfig;
@@ -38,44 +38,61 @@ async fn list_kinds(cluster: &Cluster, index: &IndexMetadata) -> Vec<(String, Va
     values.list_values().map(|(path, value)| (path.to_owned(), value.kind.first)).collect()
 }
 
-/// By path, the kind of the first value and the times between which it arrived.
-type ExpectedValues = BTreeMap<String, (ValueKind, RangeInclusive<Timestamp>)>;
+/// The entry of a new index of the catalog for each of its shards, which that entry lists first.
+async fn create_sharded_index(cluster: &Cluster, name: &str) -> Vec<Arc<IndexMetadata>> {
+    let settings = IndexSettings { home_shard_count: Some(SHARD_COUNT), ..IndexSettings::default() };
+    let catalog = CatalogClient::new(&cluster.environment, cluster.get_node(0).membership.clone());
+    let index =
+        catalog.create_index(name, IndexDefinition { settings, ..IndexDefinition::default() }).await.unwrap();
+    assert!(index.shards.len() > 1);
+    let rotate_shards = |position| {
+        let mut index = IndexMetadata::clone(&index);
+        index.shards.rotate_left(position);
+        Arc::new(index)
+    };
+    (0..index.shards.len()).map(rotate_shards).collect()
+}
 
-async fn assert_first_values(cluster: &Cluster, uuid: u64, start_time: Timestamp, expected: &ExpectedValues) {
-    let mut shards = Vec::new();
-    for shard in 0..SHARD_COUNT {
-        shards.push((
-            ShardId(shard),
-            fetch_first_values(cluster, &create_index(uuid, shard), start_time).await,
-        ));
-    }
-    let shards = shards.iter().map(|(shard, values)| (*shard, values));
-    let kinds = FirstValues::merge_shards(shards.clone());
-    assert_eq!(kinds, FirstValues::merge_shards(shards.clone().rev()));
+/// The merge of all `shards` has the `expected` kinds, and after a few seconds so has each alone.
+async fn assert_first_values(
+    cluster: &Cluster,
+    shards: &[Arc<IndexMetadata>],
+    start_time: Timestamp,
+    expected: &BTreeMap<String, ValueKind>,
+) {
+    let fetch_all = || join_all(shards.iter().map(|index| fetch_first_values(cluster, index, start_time)));
+    let tables = fetch_all().await;
+    let tables = shards.iter().map(|index| index.shards[0]).zip(&tables);
+    let kinds = FirstValues::merge_shards(tables.clone());
+    assert_eq!(kinds, FirstValues::merge_shards(tables.rev()));
     assert_eq!(
-        Vec::from_iter(kinds.list_paths().map(|(path, kind)| (path, kind.first))),
-        Vec::from_iter(expected.iter().map(|(path, (kind, _))| (path.as_str(), *kind)))
+        BTreeMap::from_iter(kinds.list_paths().map(|(path, kind)| (path.to_owned(), kind.first))),
+        *expected
     );
-    for (path, (kind, times)) in expected {
-        let values = shards.clone().flat_map(|(_, values)| values.list_values());
-        let values = values.filter(|(other_path, value)| other_path == path && value.kind.first == *kind);
-        let time = values.map(|(_, value)| value.arrival_time).min().unwrap();
-        assert!(times.contains(&time), "{path} arrived at {time}, expected {times:?}");
+    cluster.sleep_seconds(3.0).await;
+    for table in fetch_all().await {
+        for (path, kind) in table.get_kinds().list_paths() {
+            assert_eq!((kind.first, kind.is_provisional), (expected[path], false), "{path}");
+        }
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn first_values_depend_on_neither_time_range_builds_merges_nor_takeovers() {
-    const INDEX_COUNT: u64 = 6;
+    const INDEX_COUNT: usize = 6;
     let (mut checkpoint_count, mut merge_count) = (0, 0);
     for seed in 0..10 {
         let config = IndexerConfig { min_checkpoint_index_count: 2, ..create_short_config() };
         let (cluster, mut random) = (Cluster::start(seed, 2, config).await, fastrand::Rng::with_seed(seed));
-        let (mut expected, mut last_node) = (BTreeMap::<u64, ExpectedValues>::new(), 1);
+        let (mut expected, mut last_node) = (BTreeMap::<usize, BTreeMap<String, ValueKind>>::new(), 1);
+        let mut indexes = Vec::new();
+        for number in 0..INDEX_COUNT {
+            indexes.push(create_sharded_index(&cluster, &format!("logs-{number}")).await);
+        }
         for step in 0..300 {
-            let uuid = random.u64(1..=INDEX_COUNT);
-            let (index, expected) =
-                (create_index(uuid, random.u16(..SHARD_COUNT)), expected.entry(uuid).or_default());
+            let number = random.usize(..INDEX_COUNT);
+            let (shards, expected) = (&indexes[number], expected.entry(number).or_default());
+            let index = &shards[random.usize(..shards.len())];
             let start_time = cluster.environment.get_wall_time();
             let values = Vec::from_iter((0..random.usize(1..4)).map(|_| {
                 (
@@ -85,16 +102,15 @@ async fn first_values_depend_on_neither_time_range_builds_merges_nor_takeovers()
             }));
             let create_write = |(path, (json, _)): &(String, _)| {
                 // An index with overwrites is built instead of checkpointed.
-                let id = if uuid <= 2 { ["", "a", "b"][random.usize(..3)] } else { "" };
+                let id = if number < 2 { ["", "a", "b"][random.usize(..3)] } else { "" };
                 let timestamp = Some(start_time - random.i64(0..100_000) * SECOND);
                 Write { timestamp, ..create_put(id, &format!(r#"{{"{path}":{json}}}"#)) }
             };
-            cluster.write_documents(&index, &Vec::from_iter(values.iter().map(create_write))).await;
+            cluster.write_documents(index, &Vec::from_iter(values.iter().map(create_write))).await;
             for (path, (_, kind)) in values {
-                let value = (kind, start_time..=cluster.environment.get_wall_time());
-                let first = expected.entry(path).or_insert(value.clone());
-                if first.0 == ValueKind::Placeholder && kind != first.0 {
-                    *first = value;
+                let first = expected.entry(path).or_insert(kind);
+                if *first == ValueKind::Placeholder {
+                    *first = kind;
                 }
             }
             match random.u32(..100) {
@@ -106,7 +122,7 @@ async fn first_values_depend_on_neither_time_range_builds_merges_nor_takeovers()
                 2..8 => {
                     assert_first_values(
                         &cluster,
-                        uuid,
+                        shards,
                         start_time - random.i64(0..100_000) * SECOND,
                         expected,
                     )
@@ -120,9 +136,9 @@ async fn first_values_depend_on_neither_time_range_builds_merges_nor_takeovers()
             merge_count += cluster.get_node(number).get_metric("merges_total");
         }
         cluster.restart_all_nodes().await;
-        for (uuid, expected) in &expected {
+        for (&number, expected) in &expected {
             for start_time in [Timestamp::MAX, Timestamp::MIN] {
-                assert_first_values(&cluster, *uuid, start_time, expected).await;
+                assert_first_values(&cluster, &indexes[number], start_time, expected).await;
             }
         }
     }
@@ -204,4 +220,138 @@ async fn erases_a_path_with_its_last_row_and_keeps_the_kind_of_any_other() {
             assert_eq!(list_keys_with_bytes(&cluster, ERASED_PATH.as_bytes()).await, [""; 0], "{removal}");
         }
     }
+}
+
+fn create_review_config(path_review_seconds: u64) -> IndexerConfig {
+    let (expunge_delay, path_review_delay) =
+        (Duration::from_secs(5), Duration::from_secs(path_review_seconds));
+    IndexerConfig { expunge_delay, path_review_delay, ..create_short_config() }
+}
+
+async fn find_kind(cluster: &Cluster, index: &IndexMetadata, path: &str) -> Option<ValueKind> {
+    fetch_first_values(cluster, index, Timestamp::MIN)
+        .await
+        .get_kinds()
+        .find_kind(path)
+        .map(|kind| kind.first)
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_view_of_one_shard_has_the_kind_of_an_earlier_value_on_another() {
+    let cluster = Cluster::start(1, 2, create_short_config()).await;
+    let shards = create_sharded_index(&cluster, "logs").await;
+    cluster.assign_shard(shards[1].shards[0], 1);
+    cluster.wait_until_served().await;
+    for number in 0..20 {
+        let (path, first, second) =
+            (format!("version{number}"), &shards[number % 2], &shards[1 - number % 2]);
+        cluster.write_document(first, create_put("", &format!(r#"{{"{path}":"beta"}}"#))).await.unwrap();
+        cluster.write_document(second, create_put("", &format!(r#"{{"{path}":1.1}}"#))).await.unwrap();
+        assert_eq!(find_kind(&cluster, second, &path).await, Some(ValueKind::Text), "{path}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn kind_is_provisional_while_the_shard_of_the_first_value_is_unavailable() {
+    let cluster = Cluster::start(1, 2, create_short_config()).await;
+    let shards = create_sharded_index(&cluster, "logs").await;
+    let position = shards.iter().position(|index| index.shards[0] != ShardId::CATALOG).unwrap();
+    let (first, second) = (&shards[position], &shards[(position + 1) % shards.len()]);
+    cluster.assign_shard(first.shards[0], 1);
+    cluster.write_document(first, create_put("", r#"{"level":"info"}"#)).await.unwrap();
+    cluster.sleep_seconds(1.0).await;
+    cluster.write_document(first, create_put("", r#"{"version":"beta"}"#)).await.unwrap();
+    cluster.kill_node(1);
+    cluster.write_document(second, create_put("", r#"{"version":1.1}"#)).await.unwrap();
+    let start_time = cluster.get_time();
+    let values = fetch_first_values(&cluster, second, Timestamp::MIN).await;
+    assert!(values.get_kinds().find_kind("version").unwrap().is_provisional);
+    assert!(cluster.get_time() - start_time < Duration::from_millis(1_500));
+    cluster.assign_shard(first.shards[0], 0);
+    cluster.sleep_seconds(15.0).await;
+    let kind =
+        fetch_first_values(&cluster, second, Timestamp::MIN).await.get_kinds().find_kind("version").unwrap();
+    assert_eq!((kind.first, kind.is_provisional), (ValueKind::Text, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn kind_outlives_the_rows_of_the_shard_that_had_the_first_value() {
+    let cluster = Cluster::start(1, 1, create_review_config(30)).await;
+    let shards = create_sharded_index(&cluster, "logs").await;
+    cluster.write_document(&shards[0], create_put("a", r#"{"version":"beta"}"#)).await.unwrap();
+    cluster.write_document(&shards[1], create_put("b", r#"{"version":1.1}"#)).await.unwrap();
+    cluster.write_document(&shards[0], create_delete("a")).await.unwrap();
+    cluster.sleep_seconds(100.0).await;
+    cluster.restart_all_nodes().await;
+    assert_eq!(find_kind(&cluster, &shards[0], "version").await, None);
+    assert_eq!(find_kind(&cluster, &shards[1], "version").await, Some(ValueKind::Text));
+    cluster.write_document(&shards[0], create_put("c", r#"{"version":7}"#)).await.unwrap();
+    assert_eq!(find_kind(&cluster, &shards[0], "version").await, Some(ValueKind::Text));
+}
+
+#[tokio::test(start_paused = true)]
+async fn path_stays_for_a_whole_delay_after_its_last_row_whenever_a_review_was_due() {
+    let (cluster, index) = (Cluster::start(1, 1, create_review_config(200)).await, create_index(1, 1));
+    // A row that is deleted before the build requests a review at once.
+    let write_and_delete = async |source: &str| {
+        cluster.write_documents(&index, &[create_put("a", source), create_delete("a")]).await;
+        list_kinds(&cluster, &index).await;
+    };
+    write_and_delete(r#"{"other":1}"#).await;
+    for source in [r#"{"version":"beta"}"#, r#"{"version":1}"#] {
+        cluster.sleep_seconds(180.0).await;
+        write_and_delete(source).await;
+    }
+    cluster.sleep_seconds(190.0).await;
+    assert_eq!(list_kinds(&cluster, &index).await, [("version".into(), ValueKind::Text)]);
+    cluster.sleep_seconds(30.0).await;
+    assert_eq!(list_kinds(&cluster, &index).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn crash_keeps_the_kind_that_a_removed_path_got_again() {
+    let config = IndexerConfig { commit_interval: Duration::from_secs(10), ..create_review_config(23) };
+    let (cluster, index) = (Cluster::start(1, 1, config).await, create_index(1, 1));
+    cluster.write_documents(&index, &[create_put("a", r#"{"version":"beta"}"#), create_delete("a")]).await;
+    while find_kind(&cluster, &index, "version").await.is_some() {
+        cluster.sleep_seconds(0.1).await;
+    }
+    cluster.write_document(&index, create_put("", r#"{"version":1}"#)).await.unwrap();
+    assert_eq!(find_kind(&cluster, &index, "version").await, Some(ValueKind::Integer));
+    cluster.restart_all_nodes().await;
+    assert_eq!(find_kind(&cluster, &index, "version").await, Some(ValueKind::Integer));
+}
+
+#[tokio::test(start_paused = true)]
+async fn update_that_its_batch_supersedes_gives_the_first_value() {
+    let (cluster, index) = (Cluster::start(1, 1, create_short_config()).await, create_index(1, 1));
+    cluster.write_document(&index, create_put("a", r#"{"n":1}"#)).await.unwrap();
+    let updates = [r#"{"version":"beta"}"#, r#"{"version":1.1}"#].map(|partial| create_update("a", partial));
+    cluster.write_documents(&index, &updates).await;
+    assert_eq!(find_kind(&cluster, &index, "version").await, Some(ValueKind::Text));
+    assert_eq!(cluster.get_document(&index, "a").await, Some((3, r#"{"n":1,"version":1.1}"#.into())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn wide_indexes_of_one_tenant_use_only_its_share_of_memory() {
+    let cluster = Cluster::start_with_memory(1, 1, create_short_config(), 8 << 20).await;
+    let write_wide_document = async |uuid: u64, tenant: u64| {
+        let members = Vec::from_iter((0..2_000).map(|number| format!(r#""{number:x}":1"#)));
+        let source = format!(r#"{{"{uuid:0200}":{{{}}},"message":"a"}}"#, members.join(","));
+        let index = create_index(uuid, 1);
+        let batch = cluster.create_batch(&index, &[create_put("", &source)]);
+        cluster.send_batch(&WriteBatch { tenant: Some(tenant), ..batch }).await;
+        let kinds = fetch_first_values(&cluster, &index, Timestamp::MIN).await.get_kinds().clone();
+        assert!(kinds.find_kind("message").is_some());
+        kinds
+    };
+    let mut byte_count = 0;
+    for uuid in 1..=20 {
+        byte_count += write_wide_document(uuid, 7).await.count_path_bytes();
+    }
+    assert!((2 << 20..(2 << 20) + 20 * 4_096).contains(&byte_count), "{byte_count}");
+    cluster.sleep_seconds(5.0).await;
+    cluster.restart_all_nodes().await;
+    assert!(write_wide_document(21, 7).await.count_path_bytes() <= 4_096);
+    assert!(!write_wide_document(22, 8).await.is_truncated());
 }

@@ -33,9 +33,9 @@ fn create_first_values(rank: usize) -> FirstValues {
     let paths = Vec::from_iter((0..30).map(|number| format!("service{}.field{number:02}", rank % 1_000)));
     let values = (0..).zip(&paths).map(|(number, path)| {
         let arrival_time = 20_000 * DAY + rank as i64 + if number % 6 == 3 { number } else { 0 };
-        (path.as_str(), FirstValue { kind: ValueKind::Text.into(), arrival_time })
+        (path.as_str(), FirstValue::from_arrival(ValueKind::Text, arrival_time))
     });
-    FirstValues::default().record_values(values)
+    FirstValues::default().record_values(values).decide_values()
 }
 
 impl History {

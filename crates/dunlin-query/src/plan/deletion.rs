@@ -196,7 +196,10 @@ fn check_field(field: &CheckedField, predicate: &Predicate, resolver: &mut Field
     };
     let Some(kind) = schema.find_kind(path) else {
         let has_type = !path.contains('*') && schema.find_declaration(path).is_some();
-        if !has_type && schema.kinds.is_some_and(|kinds| kinds.is_truncated()) {
+        let may_have_values = schema
+            .kinds
+            .is_some_and(|kinds| kinds.may_omit_path(path) || path.contains('*') && kinds.is_truncated());
+        if !has_type && may_have_values {
             return Err(format_error!(
                 InvalidArgument,
                 "the index has too many undeclared fields for each to have a type; name the fields of this deletion, and declare them"

@@ -167,7 +167,7 @@ impl<'a> FieldResolver<'a> {
 
     /// Whether `path` is undeclared, and no row has a value in it.
     pub fn is_absent(&mut self, path: &str) -> bool {
-        let is_absent = self.schema.has_all_kinds()
+        let is_absent = self.schema.kinds.is_some_and(|kinds| !kinds.may_omit_path(path))
             && self.schema.find_kind(path).is_none()
             && !self.schema.mapping.fields.contains_key(path);
         is_absent.hash(&mut self.hasher);

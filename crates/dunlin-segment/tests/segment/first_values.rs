@@ -34,7 +34,7 @@ fn record_every_value(documents: &[Document]) -> FirstValues {
                 Value::String(text) => classify_string(text, None),
                 Value::Number(number) => number.get_type().get_default_kind(),
             };
-            (path.as_str(), FirstValue { kind: kind.into(), arrival_time: document.sequence.0 as i64 })
+            (path.as_str(), FirstValue::from_arrival(kind, document.sequence.0 as i64))
         })
     });
     let mut kinds = std::collections::BTreeMap::<&str, PathKind>::new();
@@ -97,5 +97,25 @@ fn classifies_strings() {
         (&["true", "2026-01-02-13", "2026-1-5", "2026-02-30", "1.2.3", "é"], ValueKind::Text),
     ] {
         texts.iter().for_each(|text| assert_eq!(classify_string(text, None), expected, "{text}"));
+    }
+}
+
+#[test]
+fn long_array_is_compared_with_the_date_templates_once() {
+    let create_template = |number| {
+        format!(
+            r#"{{"t{number}":{{"match":"d{number}_*","match_mapping_type":"date","mapping":{{"type":"date","format":"yyyy"}}}}}}"#
+        )
+    };
+    let templates = Vec::from_iter((0..1_000).map(create_template)).join(",");
+    let mapping =
+        dunlin_schema::parse_mapping(format!(r#"{{"dynamic_templates":[{templates}]}}"#).as_bytes()).unwrap();
+    // With a comparison for each element, this takes minutes.
+    for element in [r#""1""#, r#""-""#] {
+        let source = format!(r#"{{"codes":[{}]}}"#, vec![element; 1_000_000].join(","));
+        #[expect(clippy::disallowed_methods)]
+        let start_time = std::time::Instant::now();
+        record_first_values(&FirstValues::default(), &mapping, [(source.as_bytes(), 1)]).unwrap();
+        assert!(start_time.elapsed().as_secs() < 10);
     }
 }

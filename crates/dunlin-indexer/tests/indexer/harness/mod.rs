@@ -74,7 +74,18 @@ pub fn create_short_config() -> IndexerConfig {
 impl Cluster {
     /// Node 0 serves every shard when this returns.
     pub async fn start(seed: u64, node_count: usize, config: IndexerConfig) -> Self {
-        let environment = Environment::create_seeded(seed);
+        let memory_bytes = Environment::create_seeded(seed).get_memory_budget().get_capacity();
+        Self::start_with_memory(seed, node_count, config, memory_bytes).await
+    }
+
+    /// Each node has a memory budget of `memory_bytes`.
+    pub async fn start_with_memory(
+        seed: u64,
+        node_count: usize,
+        config: IndexerConfig,
+        memory_bytes: usize,
+    ) -> Self {
+        let environment = Environment::create_seeded(seed).with_memory_budget(memory_bytes);
         let (bucket, network) = (MemoryBackend::new().with_clock(environment.clone()), MemoryNetwork::new());
         let server = network.start_server(&environment, "client").await.unwrap();
         let cluster = Self {
@@ -104,7 +115,8 @@ impl Cluster {
     pub async fn start_node(&self) -> usize {
         let number = self.nodes.lock().len();
         let host = TestHost::new(self.environment.clone());
-        let environment = Environment::new(Arc::new(host.clone()));
+        let environment = Environment::new(Arc::new(host.clone()))
+            .with_memory_budget(self.environment.get_memory_budget().get_capacity());
         let server = self.network.start_server(&environment, &format!("indexer-{number}")).await.unwrap();
         let member =
             Arc::new(Member::new(NodeId(number as u64 + 1), Role::Indexer, server.get_address().clone()));
