@@ -249,6 +249,7 @@ impl<'a> Execution<'a> {
             ticket
                 .admit_work(Duration::from_nanos(plan.estimate_cost(&entry.summary, row_count, || None)))?;
         }
+        Shortcut::HeavySearch.record_use_if(ticket.get_class() == SearchClass::Heavy);
         let is_set = indexes.len() >= node.config.min_set_index_count;
         // Dashboards and alerts repeat. Most searches for hits do not, so those are cached from their second run.
         let is_repeated = || {

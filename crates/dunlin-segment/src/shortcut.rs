@@ -57,6 +57,8 @@ define_shortcuts! {
     Offloading,
     OwnerFetch,
     PoolBatch,
+    /// The search ran, or started again, at low priority.
+    HeavySearch,
 }
 
 /// Off outside tests, so that cores share no written cache line.

@@ -66,6 +66,20 @@ impl PhraseScorer {
         Some(scores)
     }
 
+    /// As [`Self::write_scores`], by tokenizing each value.
+    fn scan_scores(&self, phrase: &Phrase, column: &StringColumn, rows: &Bitmap, scores: &mut [f32]) {
+        let mut buffer = Vec::new();
+        rows.visit_ones(|row| {
+            let value_indexes = column.get_value_index().get_value_range(row);
+            let (length, frequency) = value_indexes
+                .map(|value_index| {
+                    phrase.measure_frequency(column.get_entry(column.get_ordinal(value_index), &mut buffer))
+                })
+                .fold((0, 0.0), |sum, value| (sum.0 + value.0, sum.1 + value.1));
+            scores[row as usize] = self.compute_score(length, frequency);
+        });
+    }
+
     /// For a phrase without a slop.
     fn write_scores(&self, phrase: &Phrase, column: &StringColumn, rows: &Bitmap, scores: &mut [f32]) {
         // Listing the classes of a sorted dictionary tokenizes every entry that matches, in any row.
@@ -127,7 +141,9 @@ impl<'a> GroupReader<'a> {
                     && let Some(column) = self.read_text(info.id)?
                 {
                     let scorer = PhraseScorer::new(phrase, statistics);
-                    if phrase.slop == 0 {
+                    if phrase.slop == 0 && self.scans_rows {
+                        scorer.scan_scores(phrase, &column, &rows, &mut scores);
+                    } else if phrase.slop == 0 {
                         scorer.write_scores(phrase, &column, &rows, &mut scores);
                     } else {
                         let set_score = |row, length, frequency| {

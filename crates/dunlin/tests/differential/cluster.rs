@@ -157,14 +157,14 @@ impl Cluster {
         self.send_request(reqwest::Method::POST, format!("{url}{path}"), body.to_string()).await
     }
 
-    pub async fn create_index(&self, name: &str, body: &Value) {
+    pub async fn put_resource(&self, path: &str, body: &Value) {
         let response = self
-            .send_request(reqwest::Method::PUT, format!("{}/{name}", self.urls[1]), body.to_string())
+            .send_request(reqwest::Method::PUT, format!("{}/{path}", self.urls[1]), body.to_string())
             .await;
         // An attempt with an unknown outcome may have created it.
         assert!(
             response.status == 200 || response.to_string().contains("already_exists"),
-            "{name}: {response}"
+            "{path}: {response}"
         );
     }
 }

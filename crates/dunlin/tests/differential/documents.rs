@@ -174,7 +174,9 @@ fn create_index_body(name: &str) -> Value {
     let keywords =
         json!({"match_mapping_type": "string", "mapping": {"type": "keyword", "ignore_above": 64}});
     match name {
-        "hot" => json!({"settings": {"number_of_shards": 2}}),
+        "hot" => {
+            json!({"settings": {"number_of_shards": 2}, "aliases": {"filtered": {"filter": {"match": {"message": "took"}}}}})
+        }
         "typed" => json!({"mappings": {"properties": {
             "@timestamp": {"type": "date", "format": "dd/MM/yyyy HH:mm||strict_date_optional_time||epoch_millis"},
             "level": {"type": "keyword"},
@@ -191,6 +193,20 @@ fn create_index_body(name: &str) -> Value {
         "small-0" | "small-1" | "small-2" => {
             json!({"mappings": {"dynamic_templates": [{"strings": keywords}]}})
         }
+        "small-5" | "small-6" => json!({
+            "mappings": {"dynamic_templates": [
+                {"floats": {"match_mapping_type": "double", "mapping": {"type": "float"}}},
+                {"dates": {"match_mapping_type": "date", "mapping": {"type": "date_nanos", "format": "dd/MMM/yyyy HH:mm:ss||strict_date_optional_time"}}},
+                {"codes": {"match": "status", "mapping": {"type": "long"}}},
+                {"names": {"match": "pod", "mapping": {"type": "text", "fields": {"keyword": {"type": "keyword", "ignore_above": 4}}}}},
+            ]},
+            "aliases": {"filtered": {"filter": {"term": {"level": "info"}}}},
+        }),
+        "small-7" => json!({
+            "settings": {"index.query.default_field": ["message", "level", "error.*"]},
+            "mappings": {"date_detection": false},
+            "aliases": {"filtered": {"filter": {"range": {"duration": {"gte": 100}}}}},
+        }),
         "odd-alias" => json!({"mappings": {"properties": {
             "@timestamp": {"type": "alias", "path": "created"},
             "created": {"type": "date"},
@@ -206,7 +222,7 @@ fn create_index_body(name: &str) -> Value {
 }
 
 impl Corpus {
-    /// The first line of an index is regular, so that its types are the usual ones.
+    /// The first line is regular, so that the types are the usual ones, except in `small-8` and `small-9`.
     fn generate_bulk(
         &mut self,
         random: &mut Rng,
@@ -215,13 +231,16 @@ impl Corpus {
         times: std::ops::Range<i64>,
     ) -> String {
         // Most shortcuts need columns of one type, so half of the bulks have no irregular value.
-        let irregular_percent = [0, 0, 1, 8][random.usize(..4)];
+        let has_odd_types = matches!(index, "small-8" | "small-9");
+        let irregular_percent = if has_odd_types { 30 } else { [0, 0, 1, 8][random.usize(..4)] };
         let common_spelling = if random.bool() { 0 } else { random.usize(..TIME_SPELLING_COUNT) };
         let (has_mixed_spellings, mut body) = (random.u8(..3) == 0, String::new());
         for row in 0..row_count {
             let (number, time) = (self.documents.len(), random.i64(times.clone()));
             let mut fields = generate_fields(random, number, time);
-            for (path, text) in fields.iter_mut().filter(|(path, _)| row > 0 && *path != "number") {
+            for (path, text) in
+                fields.iter_mut().filter(|(path, _)| (row > 0 || has_odd_types) && *path != "number")
+            {
                 if random.u8(..100) < irregular_percent {
                     *text = match (*path, random.u8(..3)) {
                         ("created", 0 | 1) => spell_time(time, random.usize(..TIME_SPELLING_COUNT), random),
@@ -277,7 +296,7 @@ impl Corpus {
         let small_names = (0..SMALL_INDEX_COUNT).map(|number| format!("small-{number}"));
         let small_names = Vec::from_iter(small_names.chain(["odd-alias", "odd-types"].map(str::to_owned)));
         for name in small_names.iter().map(String::as_str).chain(["hot", "typed", "old"]) {
-            cluster.create_index(name, &create_index_body(name)).await;
+            cluster.put_resource(name, &create_index_body(name)).await;
         }
         let mut bodies = Vec::new();
         for step in 0..16 {

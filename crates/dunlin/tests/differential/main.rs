@@ -25,10 +25,17 @@ const DEFAULT_SEEDS: std::ops::Range<u64> = 0..2;
 const REQUEST_COUNT: usize = 300;
 /// Caches fill at the second run, and runs are indexed at the third.
 const REPETITION_COUNT: usize = 4;
+const PAGE_COUNT: usize = 4;
+const PAGE_LENGTH: usize = 70;
 const CONCURRENT_REQUEST_COUNT: usize = 3;
 /// They only divide the work, so a row scan takes them too.
-const SCHEDULING_SHORTCUTS: [Shortcut; 4] =
-    [Shortcut::TermsPasses, Shortcut::Offloading, Shortcut::OwnerFetch, Shortcut::PoolBatch];
+const SCHEDULING_SHORTCUTS: [Shortcut; 5] = [
+    Shortcut::HeavySearch,
+    Shortcut::TermsPasses,
+    Shortcut::Offloading,
+    Shortcut::OwnerFetch,
+    Shortcut::PoolBatch,
+];
 
 /// The path to the first difference, with both values. Sums of floats depend on the order of their terms.
 fn find_difference(expected: &Value, actual: &Value) -> Option<String> {
@@ -86,8 +93,9 @@ async fn list_differences(cluster: &Cluster, requests: &[Request], expected: &[R
             };
             if let Some(difference) = difference {
                 return Some(format!(
-                    "{} {}\n    run {repetition} at {difference}",
-                    request.path, request.body
+                    "{} {:.2000}\n    run {repetition} at {difference}",
+                    request.path,
+                    request.body.to_string()
                 ));
             }
         }
@@ -95,6 +103,34 @@ async fn list_differences(cluster: &Cluster, requests: &[Request], expected: &[R
     };
     let comparisons = stream::iter(requests.iter().zip(expected).enumerate()).map(compare_answers);
     comparisons.buffered(CONCURRENT_REQUEST_COUNT).filter_map(std::future::ready).collect().await
+}
+
+/// Compares the first pages of a scroll with one page of a row scan.
+async fn compare_pages(cluster: &Cluster, target: &str, mut body: Value) -> Option<String> {
+    body["size"] = (PAGE_COUNT * PAGE_LENGTH).into();
+    let expected = cluster.send_to_scanner(&format!("/{target}/_search"), &body).await;
+    body["size"] = PAGE_LENGTH.into();
+    let mut page = cluster.send_to_searcher(0, &format!("/{target}/_search?scroll=2m"), &body).await;
+    let list_ids = |page: &Response| {
+        Vec::from_iter(
+            page.body["hits"]["hits"].as_array().into_iter().flatten().map(|hit| hit["_id"].clone()),
+        )
+    };
+    let mut ids = list_ids(&page);
+    for number in (1..PAGE_COUNT).filter(|_| expected.status == 200) {
+        page = cluster
+            .send_to_searcher(
+                number,
+                "/_search/scroll",
+                &json!({"scroll": "2m", "scroll_id": page.body["_scroll_id"]}),
+            )
+            .await;
+        ids.extend(list_ids(&page));
+    }
+    Some(format!(
+        "scroll of {target} {body}\n    at {}",
+        find_difference(&json!(list_ids(&expected)), &json!(ids))?
+    ))
 }
 
 async fn list_matching_ids(cluster: &Cluster, index: &str, query: &Value) -> BTreeSet<String> {
@@ -137,8 +173,21 @@ async fn run_seed(seed: u64) -> Vec<String> {
 
     check_deletion(&cluster, random).await;
     corpus.change_documents(&cluster, random).await;
+    let (path, field_type) = random
+        .choice([("status", "keyword"), ("level", "keyword"), ("duration", "long"), ("pod", "text")])
+        .unwrap();
+    for index in ["hot", "small-4"] {
+        cluster
+            .put_resource(&format!("{index}/_mapping"), &json!({"properties": {path: {"type": field_type}}}))
+            .await;
+    }
     // The requests that remain have cached results from before the changes.
     requests.splice(..REQUEST_COUNT / 2, generate_requests(&corpus, random, REQUEST_COUNT / 2));
+    for target in ["hot", "small-*", "old"] {
+        differences.extend(
+            compare_pages(&cluster, target, Generator::new(&corpus, random).generate_paged_search()).await,
+        );
+    }
     differences.extend(list_differences(&cluster, &requests, &scan_rows(&cluster, &requests).await).await);
     differences
 }

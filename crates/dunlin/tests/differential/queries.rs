@@ -46,6 +46,7 @@ impl<'a> Generator<'a> {
             ("small-*,typed", "typed"),
             ("small-*,odd-*", "odd"),
             ("*", ""),
+            ("filtered", "small-5"),
         ];
         let (target, prefix) = random.choice(targets).unwrap();
         let documents =
@@ -251,13 +252,19 @@ impl<'a> Generator<'a> {
                 body["search_after"] = json!([self.choose_value(name.trim_end_matches(".keyword"))])
             }
             (2, _) => body["post_filter"] = self.generate_leaf(),
+            (4, _) => body["track_scores"] = true.into(),
             (3, _) => body["from"] = 7.into(),
             _ => {}
         }
     }
 
+    pub fn generate_paged_search(&mut self) -> Value {
+        let key = self.choose(&["@timestamp", "_doc", "duration", "pod.keyword"]);
+        json!({"query": self.generate_query(1), "sort": [{key: self.choose(&["asc", "desc"])}], "_source": false})
+    }
+
     pub fn generate_request(&mut self) -> Request {
-        if self.target != "*" && self.draw_percent(20) {
+        if !matches!(self.target, "*" | "filtered") && self.draw_percent(20) {
             return self.generate_esql_request();
         }
         // Dashboards have the shapes that runs, projections and stored counts answer.
@@ -270,6 +277,11 @@ impl<'a> Generator<'a> {
         let must = Vec::from_iter((!is_dashboard && self.draw_percent(85)).then(|| self.generate_query(2)));
         let mut body = json!({"query": {"bool": {"filter": filter, "must": must}}, "size": 0});
         body["track_total_hits"] = self.choose(&[json!(true), json!(true), json!(10)]);
+        if self.random.u8(..60) == 0 {
+            // So many clauses make a search heavy.
+            body["query"]["bool"]["must_not"] =
+                (0..300).map(|number| json!({"term": {"pod.keyword": format!("p{number}")}})).collect();
+        }
         if self.draw_percent(45) {
             self.add_hit_options(&mut body);
         }
