@@ -10,6 +10,7 @@ use dunlin_scheduler::InlineSlot;
 use dunlin_segment::Shortcut;
 
 use super::{Outcome, RootSearch};
+use crate::leaf::Execution;
 use crate::placement::Placement;
 use crate::routing::starts_breadth_first;
 
@@ -24,7 +25,15 @@ impl RootSearch<'_> {
         needs_restart: &impl Fn(u32, ShardId, &Error) -> bool,
     ) -> Result<SearchResult> {
         let level_count = request.count_terms_levels();
-        if !starts_breadth_first(request) {
+        if starts_breadth_first(request) {
+            // No pass compiles the aggregations below a level without buckets, and their errors must not depend on the data.
+            let schemas = (self.indexes, self.kinds);
+            match Execution::new(self.node, self.ticket, self.deadline, request, schemas, &[], false) {
+                // The first pass reports it.
+                Err(error) if error.kind == ErrorKind::TimedOut => {}
+                compiled => drop(compiled?),
+            }
+        } else {
             match self.run_pass(placement, request, slot, outcome, needs_restart).await {
                 Err(error) if error.kind == ErrorKind::LimitExceeded && level_count > 0 => {}
                 result => return result,

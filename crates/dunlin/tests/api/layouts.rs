@@ -13,6 +13,7 @@ async fn answers_ignore_layouts() {
         splits_days_where_the_date_runs_backward,
         lists_zero_count_terms_beside_a_timestamp_alias,
         folds_the_long_s,
+        refuses_an_invalid_aggregation_below_empty_levels,
         shows_equal_keys_of_different_types_alike,
         refuses_query_string_bounds_that_are_no_dates
     );
@@ -79,6 +80,17 @@ async fn lists_zero_count_terms_beside_a_timestamp_alias(client: Client) {
     )
     .await;
     assert_eq!(buckets, json!([{"key": "active", "doc_count": 1}, {"key": "silent", "doc_count": 0}]));
+}
+
+async fn refuses_an_invalid_aggregation_below_empty_levels(client: Client) {
+    client
+        .fetch_json("PUT /levels", json!({"mappings": {"properties": {"name": {"type": "keyword"}}}}))
+        .await;
+    let aggregation = (0..4).fold(
+        json!({"sum": {"field": "name"}}),
+        |child, _| json!({"terms": {"field": "name"}, "aggs": {"inner": child}}),
+    );
+    client.assert_error("POST /levels/_search", json!({"aggs": {"outer": aggregation}}), 400, "[name]").await;
 }
 
 async fn folds_the_long_s(client: Client) {
