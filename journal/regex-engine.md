@@ -44,7 +44,7 @@ A step limit, unlike a timeout, gives a line the same outcome on every node and 
 | **One parser for both dialects, which resolves flags as it reads** | Chosen: about 900 lines. |
 
 `tests/compat/pipelines/test_patterns.py` compares generated patterns with OpenSearch 3.5, on 12 texts each. The Java dialect differed in 1 of its first 7,000. The grok dialect, written from Oniguruma's manual,
-needed corrections: OpenSearch's Joni refuses `[\w-a]`, does not read `\u0061` as a character, and ignores case in `\p{...}` only within brackets. It also misses
+needed corrections: OpenSearch's Joni refuses `[\w-a]`, does not read `\u0061` as a character, and ignores case in `\P{...}` before the negation, but within brackets after it. It also misses
 `a?\Z` after a multibyte character, which was not copied. The JDK keeps the group of `(a)*+` after that alternative has failed, which was not copied either: the generator
 captures nothing inside a lookaround or a repetition. Its texts have no character beyond U+FFFF, since Java's `replaceAll` splits those at an empty match.
 

@@ -111,7 +111,7 @@ impl<'a> Parser<'a> {
         match self.take_character()? {
             '\\' if !is_java && self.take_prefix("b") => Ok(Escape::Character('\x08')),
             '\\' if self.rest.starts_with("v-") && self.take_prefix("v") => Ok(Escape::Character('\x0b')),
-            '\\' => self.parse_escape(),
+            '\\' => self.parse_escape(true),
             // Java would ignore it, unlike most other engines.
             character
                 if is_java

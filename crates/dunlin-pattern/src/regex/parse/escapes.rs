@@ -94,10 +94,10 @@ impl Parser<'_> {
         char::decode_utf16(units).next()?.ok().map(u32::from)
     }
 
-    pub(super) fn parse_escape(&mut self) -> Result<Escape> {
+    pub(super) fn parse_escape(&mut self, is_in_brackets: bool) -> Result<Escape> {
         let (letter, is_java) = (self.take_character()?, self.dialect == Dialect::Java);
         let code = match letter {
-            'p' | 'P' => return self.parse_property(letter == 'P'),
+            'p' | 'P' => return self.parse_property(letter == 'P', is_in_brackets),
             'V' if !is_java => None,
             _ if let Some(mut set) =
                 find_escape_class(letter.to_ascii_lowercase(), self.dialect, self.flags) =>
@@ -134,7 +134,7 @@ impl Parser<'_> {
         })
     }
 
-    fn parse_property(&mut self, mut is_negated: bool) -> Result<Escape> {
+    fn parse_property(&mut self, mut is_negated: bool, is_in_brackets: bool) -> Result<Escape> {
         let name = if self.take_prefix("{") {
             is_negated ^= self.dialect == Dialect::Grok && self.take_prefix("^");
             self.take_until('}')?.to_owned()
@@ -146,6 +146,10 @@ impl Parser<'_> {
         let set = find_property_class(&name, self.dialect, self.flags);
         let mut set =
             set.ok_or_else(|| self.create_unsupported_error(format_args!(r"the class [\p{{{name:.100}}}]")))?;
+        // In brackets, grok ignores case in the whole class.
+        if self.dialect == Dialect::Grok && !is_in_brackets && !name.eq_ignore_ascii_case("ascii") {
+            set = self.get_folding().expand_set(set);
+        }
         if is_negated {
             set.negate();
         }

@@ -250,7 +250,7 @@ impl<'a> Parser<'a> {
                 self.has_backreference = true;
                 Expression::Backreference { group, folding: self.get_folding() }
             }
-            '\\' => match self.parse_escape()? {
+            '\\' => match self.parse_escape(false)? {
                 Escape::Character(character) => self.create_literal(character)?,
                 Escape::Set(set) => self.create_class(set)?,
             },
