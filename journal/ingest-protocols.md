@@ -46,8 +46,8 @@ Of 32 such requests at once, a one-core searcher stored one and refused 31, with
 - **Wrong guess:** that hyper drops a reset stream before its handler starts. It polls the handler first, so a call that expired while the node was paused was stored.
   `run_until_reset` fixes that for a reset that has been decoded, at the price of a second poll per wake-up.
 - h2's graceful shutdown waits for a PING's acknowledgement without a timeout, so `drain_calls` bounds it.
-- **Open.** With 100 concurrent calls and a connection age of 1 s, a client logged one GOAWAY with `PROTOCOL_ERROR` in 24,955 calls. No call failed, and none was stored twice. The likely cause, from h2 0.4.21's source, is that it
-  ignores HEADERS after the final GOAWAY, but not that stream's WINDOW_UPDATE. Calls in progress could then fail with `UNAVAILABLE`, which exporters retry.
+- With 100 concurrent calls and a connection age of 1 s, a client logged one GOAWAY with `PROTOCOL_ERROR` in 24,955 calls. No call failed, and none was stored twice. The likely cause, from h2 0.4.21's source, is that it
+  ignores HEADERS after the final GOAWAY, but not that stream's WINDOW_UPDATE. Calls in progress could then fail with `UNAVAILABLE`, which exporters retry. That was right: `bugs/grpc-calls-fail-when-connection-closes.md`.
 - A call that was refused for the connection limit closed its whole socket, and so met that error in 12 of 80 runs of the test, which failed admitted calls. It no longer does: 0 of 90.
 
 ## What senders retry

@@ -31,3 +31,10 @@ Each socket has an account with 8 KiB free. Above that it is charged to its tena
 | HTTP/2 bodies | The socket's task copies them out of h2 after each poll, and drops one that does not fit | Charging each call its window allows 700 calls per node. A frame of one byte also keeps a whole read buffer alive. |
 | HTTP/1 read buffers | Reads of 8 KiB, and of 64 KiB for a long body while half of the budget is free | hyper grows a buffer to 400 KB, and keeps it while the connection is idle. |
 | TLS handshakes | Their real bytes | A fixed 64 KiB would close honest clients in a reconnection storm. |
+| Long header blocks | Count their fields before h2 decodes them | **Tried first:** dropping them after decoding. The peak fell from over 2,048 to 113 MB, but another tenant's search still waited 4.9 s for the decoding. |
+
+## The sum of the budgets
+
+A one-core searcher with 2,048 MB has a cache of 1,187 MB, and budgets of 338 for work, 256 for bodies, 169 for messages and 141 for connections. No one kind of request fills them all,
+but several tenants could. Smaller budgets would refuse requests that work today, so the cache yields instead: above 88% of the limit the searcher returns its free pages, and then
+shrinks its cache by the excess. It regains the memory over a few seconds.

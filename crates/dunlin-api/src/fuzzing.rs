@@ -57,7 +57,7 @@ pub fn decode_framed_body(mut body: Bytes, is_grpc: bool, max_length: usize) -> 
     encoding.map_or_else(|| Ok(Some(body.to_vec())), |encoding| decompress_body(&encoding, &body, max_length))
 }
 
-pub fn scan_http2_frames(wire: &[u8], read_length: usize) -> Vec<u8> {
+pub fn scan_http2_frames(wire: &[u8], read_length: usize) -> Option<Vec<u8>> {
     crate::transport::http2_frames::scan_wire(wire, read_length)
 }
 

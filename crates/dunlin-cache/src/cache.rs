@@ -72,6 +72,8 @@ struct Inner {
     environment: Environment,
     memory: Cache<ChunkKey, CachedChunk, ChunkWeighter, FixedState, WriteBack>,
     memory_capacity: u64,
+    /// The reserved and the withheld bytes of `memory_capacity`.
+    deductions: Mutex<[u64; 2]>,
     disk: Option<Arc<DiskTier>>,
     removed_segments: Mutex<HashSet<SegmentId>>,
     metrics: Metrics,
@@ -101,6 +103,7 @@ impl ByteCache {
             environment,
             memory,
             memory_capacity: config.memory_bytes,
+            deductions: Mutex::default(),
             disk,
             removed_segments: Mutex::default(),
             metrics,
@@ -223,7 +226,18 @@ impl ByteCache {
 
     /// Leaves `byte_count` of the memory tier's capacity to other caches, until the next call.
     pub fn set_reserved_memory(&self, byte_count: u64) {
-        let capacity = self.0.memory_capacity.saturating_sub(byte_count);
+        self.replace_deduction(0, byte_count);
+    }
+
+    /// Shrinks the memory tier by a further `byte_count`, which the process lacks. It replaces the previous amount.
+    pub fn set_withheld_memory(&self, byte_count: u64) {
+        self.replace_deduction(1, byte_count);
+    }
+
+    fn replace_deduction(&self, index: usize, byte_count: u64) {
+        let mut deductions = self.0.deductions.lock();
+        deductions[index] = byte_count;
+        let capacity = self.0.memory_capacity.saturating_sub(deductions.iter().sum());
         if capacity != self.0.memory.capacity() {
             self.0.memory.set_capacity(capacity);
             self.0.metrics.memory_bytes.set(self.0.memory.weight() as i64);

@@ -161,17 +161,17 @@ pub(crate) struct DescribeResponse {
     pub schemas: BTreeMap<SchemaKey, Arc<Schema>>,
 }
 
-declare_rpc!(202, DescribeRequest => DescribeResponse);
+declare_rpc!(202, DescribeRequest => DescribeResponse, policy = Retained);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListTemplatesRequest(pub TemplateKind, pub String);
 
-declare_rpc!(203, ListTemplatesRequest => Vec<Template>);
+declare_rpc!(203, ListTemplatesRequest => Vec<Template>, policy = Retained);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListPoliciesRequest(pub String);
 
-declare_rpc!(204, ListPoliciesRequest => Vec<LifecyclePolicy>);
+declare_rpc!(204, ListPoliciesRequest => Vec<LifecyclePolicy>, policy = Retained);
 
 /// Reads one key of a namespace, or all of them.
 #[derive(Serialize, Deserialize)]
@@ -180,13 +180,13 @@ pub(crate) struct ReadResourcesRequest {
     pub key: Option<String>,
 }
 
-declare_rpc!(205, ReadResourcesRequest => Vec<(String, Bytes)>);
+declare_rpc!(205, ReadResourcesRequest => Vec<(String, Bytes)>, policy = Retained);
 
 /// Lists the namespaces that start with this prefix and have a resource.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListNamespacesRequest(pub String);
 
-declare_rpc!(215, ListNamespacesRequest => Vec<String>);
+declare_rpc!(215, ListNamespacesRequest => Vec<String>, policy = Retained);
 
 /// A shard that lost its log, or got an older head, lacks changes that the catalog considers delivered.
 #[derive(Serialize, Deserialize)]
@@ -224,6 +224,7 @@ pub(crate) struct StaleRead<R>(pub R);
 impl<R: Rpc> Rpc for StaleRead<R> {
     const METHOD: u16 = R::METHOD + 25;
     const NAME: &str = "StaleRead";
+    const MESSAGE_POLICY: dunlin_protocol::MessagePolicy = R::MESSAGE_POLICY;
     type Response = Option<(R::Response, Duration)>;
 }
 
@@ -235,5 +236,6 @@ pub(crate) struct ConfirmedRead<R>(pub R);
 impl<R: Rpc> Rpc for ConfirmedRead<R> {
     const METHOD: u16 = R::METHOD + 50;
     const NAME: &str = "ConfirmedRead";
+    const MESSAGE_POLICY: dunlin_protocol::MessagePolicy = R::MESSAGE_POLICY;
     type Response = R::Response;
 }

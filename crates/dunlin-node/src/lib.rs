@@ -70,6 +70,7 @@ pub struct Node {
     server: RpcServer,
     membership: Membership,
     service: RoleService,
+    cache: Option<ByteCache>,
     clients: Option<NodeClients>,
     _usage_collector: Option<TaskGuard>,
 }
@@ -99,7 +100,9 @@ impl Node {
             &server,
             MembershipConfig { node_id, role, zone, http_address, lineage },
         );
-        let create_cache = || ByteCache::new(environment.clone(), config.cache, resources.cache_disk);
+        let mut cache = None;
+        let create_cache =
+            || cache.insert(ByteCache::new(environment.clone(), config.cache, resources.cache_disk)).clone();
         let catalog = CatalogClient::new(environment, membership.clone());
         let (service, search) = match role {
             Role::Coordinator => {
@@ -156,9 +159,15 @@ impl Node {
             server,
             membership,
             service,
+            cache,
             clients,
             _usage_collector,
         })
+    }
+
+    /// `None` on a coordinator.
+    pub fn get_cache(&self) -> Option<&ByteCache> {
+        self.cache.as_ref()
     }
 
     pub fn get_role(&self) -> Role {

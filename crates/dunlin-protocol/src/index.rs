@@ -116,4 +116,4 @@ pub struct IndexStatistics {
     pub stored_bytes: u64,
 }
 
-declare_rpc!(111, ShardStatusRequest => Vec<ShardStatus>);
+declare_rpc!(111, ShardStatusRequest => Vec<ShardStatus>, policy = Retained);

@@ -12,7 +12,8 @@ use dunlin_catalog::{CatalogClient, ResolvedIndex};
 use dunlin_cluster::{Member, Membership, Role};
 use dunlin_core::limits::{MAX_SEARCH_DURATION, SEARCH_GRACE_PERIOD, VIEW_TIMEOUT};
 use dunlin_core::{
-    Environment, ErrorKind, HashMap, HashSet, IndexUuid, MonotonicTime, NodeId, Result, ShardId, format_error,
+    Environment, ErrorKind, HashMap, HashSet, IndexUuid, MemoryReservation, MonotonicTime, NodeId, Result,
+    ShardId, format_error, measure_allocation,
 };
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
 use dunlin_query::{AliasedIndexes, Query, SearchRequest};
@@ -45,6 +46,8 @@ use crate::{
 
 /// Each resolution after the first follows a concurrent change of an index.
 const MAX_RESOLUTION_COUNT: usize = 16;
+/// An alias's parsed filter is copied into the combined filter, and from there into the search.
+const FILTER_COPY_COUNT: usize = 3;
 /// A search that calls this many shards is wide. Its root caches nothing, and a second root would repeat every call. So
 /// the searcher that receives it is its root, unless that is much busier than a replica.
 const MIN_WIDE_SHARD_COUNT: usize = 4;
@@ -71,6 +74,7 @@ pub struct SearchClient {
 }
 
 struct ResolvedTarget {
+    _filter_memory: Option<MemoryReservation>,
     indexes: Vec<SearchIndex>,
     /// For the `index_clauses` of an expression.
     aliased_indexes: AliasedIndexes,
@@ -185,7 +189,7 @@ impl SearchClient {
                 });
                 self.run_before_deadline(deadline, refresh).await?;
             }
-            let ResolvedTarget { indexes, aliased_indexes } = &resolved;
+            let ResolvedTarget { indexes, aliased_indexes, .. } = &resolved;
             if !aliased_indexes.is_empty() {
                 Arc::make_mut(&mut request).aliased_indexes = Some(aliased_indexes.clone());
             }
@@ -257,7 +261,11 @@ impl SearchClient {
         let expression = match target {
             SearchTarget::Expression(expression) => expression,
             SearchTarget::Indexes(indexes) => {
-                return Ok(ResolvedTarget { indexes: indexes.clone(), aliased_indexes: Vec::new() });
+                return Ok(ResolvedTarget {
+                    indexes: indexes.clone(),
+                    aliased_indexes: Vec::new(),
+                    _filter_memory: None,
+                });
             }
             SearchTarget::PointInTime { .. } => {
                 return Err(format_error!(
@@ -269,7 +277,7 @@ impl SearchClient {
         let IndexExpression { index_clauses, scope, tenant, .. } = expression;
         let mut previous_resolutions = Default::default();
         for _ in 0..MAX_RESOLUTION_COUNT {
-            let mut indexes = self.resolve_expression(expression).await?;
+            let (mut indexes, memory) = self.resolve_expression(expression).await?;
             let filters = indexes.iter().flat_map(|index| &index.filter);
             let filter_clauses = filters.flat_map(Query::list_index_clauses).collect();
             let resolutions = (
@@ -284,7 +292,7 @@ impl SearchClient {
                         filter.replace_index_clauses(&metadata.name, &filter_indexes);
                     }
                 }
-                return Ok(ResolvedTarget { indexes, aliased_indexes });
+                return Ok(ResolvedTarget { indexes, aliased_indexes, _filter_memory: Some(memory) });
             }
             previous_resolutions = resolutions;
         }
@@ -294,7 +302,10 @@ impl SearchClient {
         ))
     }
 
-    async fn resolve_expression(&self, expression: &IndexExpression) -> Result<Vec<SearchIndex>> {
+    async fn resolve_expression(
+        &self,
+        expression: &IndexExpression,
+    ) -> Result<(Vec<SearchIndex>, MemoryReservation)> {
         let IndexExpression { text, options, scope, tenant, parse_alias_filter, .. } = expression;
         let create_index = |ResolvedIndex { metadata, alias_filters }: &ResolvedIndex| {
             let parse_filter =
@@ -306,7 +317,17 @@ impl SearchClient {
             })
         };
         let catalog = self.catalog.with_scope(scope.clone()).with_tenant(*tenant);
-        catalog.resolve_expression(text, *options).await?.iter().map(create_index).collect()
+        let resolved_indexes = catalog.resolve_expression(text, *options).await?;
+        let memory = self.peers.environment.get_memory_budget().create_reservation(*tenant);
+        let create_charged_index = |index: &ResolvedIndex| {
+            let (result, parsed_bytes) = measure_allocation(|| create_index(index));
+            if parsed_bytes > 0 {
+                memory.grow_by(FILTER_COPY_COUNT * parsed_bytes as usize)?;
+            }
+            result
+        };
+        let indexes = resolved_indexes.iter().map(create_charged_index).collect::<Result<_>>()?;
+        Ok((indexes, memory))
     }
 
     /// Spares a search of one index the attempt that would reveal a change which another search has already seen.

@@ -47,7 +47,7 @@ pub(crate) struct RootResponse {
 }
 
 // Decoding a listing of fields takes about 0.1 s for each compressed MB.
-declare_rpc!(302, RootRequest => Reply<Resolved<RootResponse>>, max_inline_response_bytes = 256 << 10);
+declare_rpc!(302, RootRequest => Reply<Resolved<RootResponse>>, policy = Refusable, max_inline_response_bytes = 256 << 10);
 
 /// A segment, with what decides where its bytes are cached.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,7 +110,7 @@ pub(crate) struct LeafResponse {
     pub times: LeafTimes,
 }
 
-declare_rpc!(303, LeafRequest => Reply<LeafResponse>);
+declare_rpc!(303, LeafRequest => Reply<LeafResponse>, policy = Refusable);
 
 /// Asks for a search of `index` on `shard`, on a view that the receiver takes.
 #[derive(Serialize, Deserialize)]
@@ -146,7 +146,7 @@ pub(crate) struct ShardSearchResponse {
     pub times: LeafTimes,
 }
 
-declare_rpc!(321, ShardSearchRequest => Reply<ShardSearchResponse>);
+declare_rpc!(321, ShardSearchRequest => Reply<ShardSearchResponse>, policy = Refusable);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FetchTask {
@@ -166,7 +166,7 @@ pub(crate) struct FetchRequest {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FetchResponse(#[serde(with = "crate::compression")] pub Vec<Result<Vec<HitRow>>>);
 
-declare_rpc!(304, FetchRequest => Reply<FetchResponse>);
+declare_rpc!(304, FetchRequest => Reply<FetchResponse>, policy = Refusable);
 
 /// From a new replica: asks which chunks of `unit` searches have recently read, up to `max_bytes`.
 #[derive(Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use dunlin_cache::ByteCache;
 use dunlin_cluster::Role;
 use dunlin_core::Environment;
 
@@ -19,6 +20,11 @@ const UNRESERVED_MEMORY_TENANT: u64 = u64::MAX;
 /// The copies of the largest bulk. A node releases its free pages before they leave less than this.
 const LARGEST_WRITE_MIB: u64 = 400;
 const MIN_UNCACHED_MIB: u64 = 32;
+/// A searcher's cache shrinks above this part of its limit. A full cache takes up to 73%.
+const MAX_RESIDENT_PERCENT: u64 = 88;
+/// Each check gives the cache this fraction of the unused memory back, so a burst that recurs finds most of it free.
+const RESTORATION_DIVISOR: u64 = 128;
+const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, PartialEq)]
 pub struct MemoryPlan {
@@ -118,6 +124,40 @@ pub async fn charge_unreserved_memory(environment: Environment, limit_mib: u64) 
     }
 }
 
+/// The bytes to withhold from a cache that has `cached_bytes` of `capacity`, after `withheld_bytes` so far.
+fn compute_withheld_bytes(
+    withheld_bytes: u64,
+    (cached_bytes, capacity): (u64, u64),
+    resident_bytes: u64,
+    max_bytes: u64,
+) -> u64 {
+    match resident_bytes.saturating_sub(max_bytes) {
+        0 => withheld_bytes.saturating_sub((max_bytes - resident_bytes) / RESTORATION_DIVISOR),
+        // What remains lets searches go on, and would not save a process that is this far over its plan.
+        excess_bytes => (capacity.saturating_sub(cached_bytes) + excess_bytes).min(capacity / 4 * 3),
+    }
+}
+
+/// A searcher's budgets and its cache could together exceed `limit_mib`, and so could the pages that the allocator keeps.
+/// Only the cache can be given up at once. See `journal/message-memory.md`.
+pub async fn shrink_cache_near_limit(environment: Environment, cache: ByteCache, limit_mib: u64) {
+    let (max_bytes, mut withheld_bytes) = ((limit_mib << 20) / 100 * MAX_RESIDENT_PERCENT, 0);
+    let read_resident_bytes = || memory_stats::memory_stats().map(|memory| memory.physical_mem as u64);
+    while let Some(mut resident_bytes) = read_resident_bytes() {
+        if resident_bytes > max_bytes {
+            environment.run_blocking(true, crate::allocator::release_free_memory);
+            resident_bytes = read_resident_bytes().unwrap_or(resident_bytes);
+        }
+        let cached_bytes = cache.get_statistics().memory_bytes;
+        let capacity = cache.get_unreserved_capacity() + withheld_bytes;
+        withheld_bytes =
+            compute_withheld_bytes(withheld_bytes, (cached_bytes, capacity), resident_bytes, max_bytes);
+        cache.set_withheld_memory(withheld_bytes);
+        let is_far_below = resident_bytes < max_bytes / 2;
+        environment.sleep(PRESSURE_CHECK_INTERVAL * if is_far_below { 10 } else { 1 }).await;
+    }
+}
+
 /// The lowest memory limit of this process's control group and its ancestors, in cgroup v2 or v1.
 pub fn read_container_limit_mib() -> Option<u64> {
     find_cgroup_limit_mib(Path::new("/sys/fs/cgroup"), &std::fs::read_to_string("/proc/self/cgroup").ok()?)
@@ -179,6 +219,13 @@ mod tests {
                 "{limit_mib:?} MiB, {core_count} cores"
             );
         }
+    }
+
+    #[test]
+    fn cache_gives_up_the_excess_and_regains_it_slowly() {
+        assert_eq!(compute_withheld_bytes(0, (9_000, 10_000), 20_500, 20_000), 1_500);
+        assert_eq!(compute_withheld_bytes(1_500, (8_500, 10_000), 90_000, 20_000), 7_500);
+        assert_eq!(compute_withheld_bytes(7_500, (2_500, 10_000), 7_200, 20_000), 7_400);
     }
 
     #[test]

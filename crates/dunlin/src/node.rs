@@ -19,7 +19,9 @@ use dunlin_searcher::SearcherConfig;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 
-use crate::memory_limit::{MemoryPlan, charge_unreserved_memory, read_container_limit_mib};
+use crate::memory_limit::{
+    MemoryPlan, charge_unreserved_memory, read_container_limit_mib, shrink_cache_near_limit,
+};
 use crate::plain_http::PlainHttpPolicy;
 use crate::signal::ShutdownSignal;
 
@@ -165,6 +167,9 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
         environment.spawn_task(crate::allocator::release_memory_when_idle(environment.clone()));
     }
     let node = Node::start(&environment, resources, config).await?;
+    if let Some((limit_mib, cache)) = limit_mib.zip(node.get_cache()).filter(|_| role == Role::Searcher) {
+        environment.spawn_task(shrink_cache_near_limit(environment.clone(), cache.clone(), limit_mib));
+    }
     let api = ApiServer::start(
         &environment,
         listener,

@@ -1,6 +1,7 @@
 //! Reads and decompresses request bodies.
 //!
-//! Invariant: the bodies that a node holds total at most `budget_bytes`, plus those being decompressed.
+//! Invariant: the bodies that a node holds total at most `budget_bytes`, plus those being decompressed,
+//! and `MAX_BODY_BYTES` of decompressed ones that wait for the budget.
 //! Bytes count from when they arrive, so a client cannot hold the budget by announcing a length.
 
 use std::io::Read;
@@ -63,6 +64,7 @@ pub(crate) struct BodyReader {
     decompression_priority: CpuPriority,
     budget_bytes: usize,
     budget: Semaphore,
+    waiting_bytes: Semaphore,
     keyless_gate: BodyGate,
     pub(super) refusal_limiter: RefusalLimiter,
 }
@@ -88,6 +90,7 @@ impl BodyReader {
             decompression_priority,
             budget_bytes,
             budget: Semaphore::new(budget_bytes),
+            waiting_bytes: Semaphore::new(MAX_BODY_BYTES),
             keyless_gate: BodyGate::default(),
             refusal_limiter: RefusalLimiter::default(),
         }
@@ -186,6 +189,10 @@ impl BodyReader {
                 decompressed.ok_or_else(|| create_size_error("the decompressed request body", max_length))?
             }
         };
+        let waiting_permit = self.waiting_bytes.try_acquire_many(bytes.len() as u32);
+        if waiting_permit.is_err() {
+            body.budget_wait = BUDGET_TIMEOUT;
+        }
         self.reserve_budget(key_budget, body, bytes.len()).await?;
         body.bytes = bytes.into();
         Ok(())

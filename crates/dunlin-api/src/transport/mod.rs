@@ -11,6 +11,7 @@ mod disconnection;
 pub mod dispatch;
 pub mod filter_path;
 pub mod grpc;
+mod hpack_fields;
 mod http2;
 pub mod http2_frames;
 mod incoming;

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use dunlin_core::{DocumentId, ErrorKind, GeneratedId, HashMap, HashSet, IndexUuid, Result};
+use dunlin_core::{
+    DocumentId, ErrorKind, GeneratedId, HashMap, HashSet, IndexUuid, MemoryReservation, Result,
+};
 use dunlin_segment::{
     ChunkSource, FetchedRow, ReadError, ReadResult, RowMetadata, SegmentReader, hash_client_id,
 };
@@ -26,6 +28,24 @@ const MIN_UNLOADED_IDS_PER_GET: u64 = 1 << 20;
 const MAX_UPDATE_SOURCE_BYTES: u64 = 64 << 20;
 const MAX_INLINE_SOURCE_BYTES: u64 = 1 << 20;
 
+/// The estimated bytes of the sources that a write reads, and their reservation.
+struct SourceCharge<'a> {
+    byte_count: AtomicU64,
+    memory: Option<&'a MemoryReservation>,
+}
+
+impl SourceCharge<'_> {
+    /// Returns whether a source of `byte_count` bytes is read, since the earlier ones have less than `max_bytes`.
+    fn admit_source(&self, byte_count: u64, max_bytes: u64) -> Result<bool> {
+        let earlier_bytes = self.byte_count.fetch_add(byte_count, Ordering::Relaxed);
+        if let Some(memory) = self.memory.filter(|_| earlier_bytes < max_bytes) {
+            // Its compressed chunks are held while it is decoded.
+            memory.admit_bytes(2 * (earlier_bytes + byte_count) as usize)?;
+        }
+        Ok(earlier_bytes < max_bytes)
+    }
+}
+
 enum RowKey<'a> {
     Client(&'a str),
     Generated(GeneratedId),
@@ -45,11 +65,15 @@ impl Shard {
         }
         let (ids, needs_sources, memory) = (&ids, lookups.needs_sources, &lookups.memory.clone());
         let updated_hashes = &lookups.updated_hashes.clone();
-        let source_bytes = &AtomicU64::new(0);
+        let source_memory = lookups.source_memory.clone();
+        let sources = &SourceCharge {
+            byte_count: AtomicU64::new(0),
+            memory: source_memory.as_deref().map(|memory| &memory[0]),
+        };
         let read_segment = |read: SegmentRead| async move {
             let ids = ids.get(&read.index).map_or(&[][..], Vec::as_slice);
             let result = self
-                .find_segment_rows(&read, ids, needs_sources, updated_hashes, memory.as_deref(), source_bytes)
+                .find_segment_rows(&read, ids, needs_sources, updated_hashes, memory.as_deref(), sources)
                 .await;
             self.check_damage(result)
                 .await
@@ -102,10 +126,15 @@ impl Shard {
 
     /// Returns the rows of `Lookups::missing_sources`.
     pub(super) async fn read_missing_sources(&self, lookups: &mut Lookups) -> Result<Vec<FetchedRow>> {
+        let memory = lookups.source_memory.as_deref().map(|memory| &memory[1]);
+        let sources = &SourceCharge { byte_count: AtomicU64::new(0), memory };
         let reads =
             std::mem::take(&mut lookups.missing_sources).into_values().map(|(segment, rows)| async move {
                 let (mut segment, rows) =
                     (self.node.segments.open_segment(&segment.entry).await?, Vec::from_iter(rows));
+                let byte_count =
+                    segment.run_read(|reader, _| Ok(reader.estimate_source_bytes(&rows))).await?;
+                sources.admit_source(byte_count, u64::MAX)?;
                 segment.run_read(|reader, source| self.decode_rows(reader, source, &rows)).await
             });
         let reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(CONCURRENT_SEGMENT_COUNT);
@@ -140,7 +169,7 @@ impl Shard {
         needs_sources: bool,
         updated_hashes: &HashSet<u64>,
         memory: Option<&GetMemory>,
-        source_bytes: &AtomicU64,
+        sources: &SourceCharge<'_>,
     ) -> Result<SegmentRows> {
         let summary = &read.segment.entry.summary;
         let mut keys = Vec::new();
@@ -178,7 +207,7 @@ impl Shard {
         let (mut source_rows, mut unread_source_bytes) = (Vec::new(), HashMap::default());
         for &row in row_numbers.iter().filter(|row| updated_rows.contains(row)) {
             let byte_count = segment.run_read(|reader, _| Ok(reader.estimate_source_bytes(&[row]))).await?;
-            if source_bytes.fetch_add(byte_count, Ordering::Relaxed) < MAX_UPDATE_SOURCE_BYTES {
+            if sources.admit_source(byte_count, MAX_UPDATE_SOURCE_BYTES)? {
                 source_rows.push(row);
             } else {
                 unread_source_bytes.insert(row, byte_count as usize);

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dunlin_core::{
-    Epoch, GeneratedId, HashMap, HashSet, IndexUuid, Result, SegmentId, SegmentSummary, SequenceNumber,
-    Timestamp,
+    Epoch, GeneratedId, HashMap, HashSet, IndexUuid, MemoryReservation, Result, SegmentId, SegmentSummary,
+    SequenceNumber, Timestamp,
 };
 use dunlin_segment::hash_client_id;
 use roaring::RoaringBitmap;
@@ -102,6 +102,8 @@ pub(crate) struct Lookups {
     pub updated_hashes: HashSet<u64>,
     /// `None` for a write.
     pub memory: Option<Arc<GetMemory>>,
+    /// For a write, the sources in `results`, and those that were read for its latest record.
+    pub source_memory: Option<Arc<[MemoryReservation; 2]>>,
     pub results: HashMap<SegmentId, SegmentRows>,
     /// The merged scans of each index, for all of the request's ids.
     pub scans: HashMap<IndexUuid, Arc<IdScan>>,

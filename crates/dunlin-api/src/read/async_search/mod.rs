@@ -153,6 +153,8 @@ pub(crate) async fn serve_submission(request: &Request<'_>) -> Result<Reply> {
     let mut call = request.create_search_call(target, &search, request.parameters)?;
     call.options.timeout = request.compute_remaining_time(search.timeout);
     let (searches, environment) = (&request.api.async_searches, request.api.environment.clone());
+    // The copy keeps the body after this request has released its share of the budget for bodies.
+    parsed_memory.grow_by(request.body.len())?;
     let detached_request = DetachedRequest::copy_request(request).await?;
     let identity = get_request_identity();
     let search_number = searches.start_search(request, keep_alive, |handle, reports| async move {
