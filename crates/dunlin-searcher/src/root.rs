@@ -518,7 +518,7 @@ impl RootSearch<'_> {
             }
             execution => execution?,
         };
-        execution.exclude_by_directories(slot).await;
+        execution.exclude_by_directories(slot).await?;
         prefetch_announced_segments(&execution, placement);
         let (local_tasks, groups) = node.group_tasks(placement, execution.get_search_hash());
         outcome.leaf_count += groups.len() as u32;

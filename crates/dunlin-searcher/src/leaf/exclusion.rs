@@ -1,6 +1,6 @@
 //! Rules out the segments of a look-up that lack its identifiers, with one chunk of each id directory.
 //!
-//! Invariant: only a verified chunk excludes a segment. Any failure leaves the directory's segments to be searched.
+//! Invariant: only a verified chunk excludes a segment. Any failure of a read leaves the directory's segments to be searched.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -122,9 +122,9 @@ impl Execution<'_> {
         &self,
         shards: BTreeMap<ShardId, HashMap<SegmentId, Arc<DirectoryCondition>>>,
         excluded: &mut HashSet<SegmentId>,
-    ) {
+    ) -> Result<()> {
         let lists = shards.keys().map(|&shard| self.node.directories.list_directories(shard, self.deadline));
-        let (mut searches, mut max_key_count) = (Vec::new(), 1);
+        let (mut searches, mut byte_counts, mut max_key_count) = (Vec::new(), Vec::new(), 1);
         for (list, conditions) in futures::future::join_all(lists).await.iter().zip(shards.values()) {
             for stored in list.values() {
                 let segments = stored.1.segments.iter().enumerate();
@@ -138,23 +138,34 @@ impl Execution<'_> {
                 keys.dedup();
                 if keys.len() < READS_PER_SEGMENT * candidates.len() {
                     max_key_count = max_key_count.max(keys.len());
+                    byte_counts.push(
+                        keys.iter().map(|key| key.locate_chunk(&stored.1).length as usize).sum::<usize>(),
+                    );
                     searches.push(self.search_directory(stored.clone(), candidates, keys));
                 }
             }
         }
-        let mut results =
-            stream::iter(searches).buffer_unordered((CONCURRENT_CHUNK_COUNT / max_key_count).max(1));
+        let concurrency = (CONCURRENT_CHUNK_COUNT / max_key_count).max(1);
+        byte_counts.sort_unstable();
+        let mut memory = self.ticket.limits.memory.create_part();
+        match memory.grow_to(byte_counts.iter().rev().take(concurrency).sum()) {
+            // No wait would help, and the segments can be searched without their directories.
+            Err(error) if error.kind == ErrorKind::LimitExceeded => return Ok(()),
+            result => result?,
+        }
+        let mut results = stream::iter(searches).buffer_unordered(concurrency);
         while let Some(result) = results.next().await {
             excluded.extend(result.unwrap_or_default());
         }
+        Ok(())
     }
 
     /// Makes [`Self::select_hit_mode`] skip the segments that id directories rule out. Call it where all of a shard's
     /// tasks are known, so that one node reads its directories. `slot` may be released.
-    pub(crate) async fn exclude_by_directories(&self, slot: &mut InlineSlot<'_>) {
+    pub(crate) async fn exclude_by_directories(&self, slot: &mut InlineSlot<'_>) -> Result<()> {
         let shards = self.list_lookup_segments();
         if shards.is_empty() {
-            return;
+            return Ok(());
         }
         slot.release();
         let mut excluded = HashSet::default();
@@ -162,9 +173,10 @@ impl Execution<'_> {
             .node
             .environment
             .run_until(self.deadline, Box::pin(self.find_excluded_segments(shards, &mut excluded)));
-        self.ticket.measure_phase(Phase::Load, search).await;
+        self.ticket.measure_phase(Phase::Load, search).await.transpose()?;
         self.node.metrics.excluded_segments.inc_by(excluded.len() as u64);
         Shortcut::IdDirectory.record_use_if(!excluded.is_empty());
         let _ = self.excluded_segments.set(excluded);
+        Ok(())
     }
 }
