@@ -66,6 +66,7 @@ def test_builder_extracts_and_aggregates(client: Elasticsearch) -> None:
         ),
         ('WHERE CIDR_MATCH(client.ip::ip, "192.168.0.0/16") | KEEP _id', [["1"]]),
         ('WHERE QSTR("message:quoted") OR status == 200 | KEEP _id', [["3"], ["0"]]),
+        ('GROK message "%{WORD:word} /%{WORD:word} " | STATS COUNT(word)', [[6]]),
         ("STATS COUNT(*) BY status | SORT status", [[2, 200], [2, 500], [1, None]]),
         ("STATS COUNT(*) BY tags | SORT tags", [[2, "x"], [1, "y"], [2, None]]),
         ("STATS SUM(large), MAX(large)", [[2**53 + 3, 2**53 + 1]]),
@@ -112,6 +113,9 @@ def test_semantics(client: Elasticsearch, commands: str, expected: list[list[Any
         ("large:* and not mess*:quoted", "2"),
         ("client.*:192.168.0.1", "1"),
         ("quo*", "3"),
+        ("message:*uoted 5m*", "23"),
+        ("message.keyword:*uoted 5m*", ""),
+        ("*uoted 5m*", "23"),
         ('@timestamp > "2026-01-02T03:01:00Z" and @timestamp < now-1d', "23"),
     ],
 )
@@ -134,6 +138,10 @@ def test_kql(client: Elasticsearch, text: str, expected_ids: str) -> None:
         ('BUCKET("2026-06-20"::datetime, 20, "2026-01-01", "2027-01-01")', "2026-06-01T00:00:00.000Z"),
         ('DATE_DIFF("month", "2026-01-31", "2026-03-30")', 1),
         ('DATE_FORMAT("yyyy/MM", DATE_PARSE("dd.MM.yyyy", "03.02.2026"))', "2026/02"),
+        ('DATE_DIFF("y", "2026-01-01", "2026-03-01")', 59),
+        ('DATE_DIFF("yy", "2024-01-01", "2026-03-01") + DATE_DIFF("n", "2026-01-01", "2026-01-02")', 1442),
+        ('TO_UPPER(["a", "b"])', ["A", "B"]),
+        ('REPLACE("abcdefghij", "(a)(b)(c)(d)(e)(f)(g)(h)(i)(j)", "$10$11")', "ja1"),
         ('REPLACE("ab", "(a)(b)", "$2$1")', "ba"),
         ('MV_CONCAT(MV_SLICE(MV_DEDUPE(SPLIT("a,b,a,c", ",")), -2, -1), "+")', "b+c"),
         ('LOCATE(URL_DECODE("%C3%A9+b"), "b")', 3),
@@ -151,6 +159,9 @@ def test_text_formats(client: Elasticsearch) -> None:
     )
     lines = str(client.esql.query(query=query, format="txt").body).splitlines()
     assert lines == ["message       |large", "--------------|-----", '=1+1, "quoted"|2    ']
+    assert (
+        str(client.esql.query(query=r'ROW path = "C:\\temp\t"', format="tsv").body) == "path\nC:\\\\temp\\t\n"
+    )
 
 
 def test_plan_follows_new_fields_and_types(client: Elasticsearch) -> None:

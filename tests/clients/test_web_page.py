@@ -481,6 +481,17 @@ def test_runs_esql_on_the_selected_lines(secured: SecuredCluster, page: Page) ->
     expect(page.locator("#analysis td")).to_have_text([MARKUP])
 
 
+def test_shows_the_warnings_of_esql(secured: SecuredCluster, page: Page) -> None:
+    secured.write_lines(
+        "misfits", ({"@timestamp": START_TIME.isoformat(), "<b>é": size} for size in [1, "big"])
+    )
+    sign_in(page, f"{secured.url}/_ui#view=esql&index=misfits&{TIME_RANGE}")
+    expect(page.locator("#summary strong")).to_have_text("1 row")
+    page.get_by_label("ES|QL").fill("FROM misfits")
+    page.get_by_label("ES|QL").press("Control+Enter")
+    expect(page.locator("#hints")).to_contain_text("field [<b>é] has 1 value read as null")
+
+
 def test_lists_new_and_rising_patterns_first(secured: SecuredCluster, page: Page) -> None:
     counts = {"served order": (30, 40), "retried call": (2, 9), "lost connection": (0, 3), "old job": (5, 0)}
     secured.write_lines(

@@ -4,7 +4,7 @@ import { fetchJson, showError } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { showProgress } from "./progress.js";
 
-/** @typedef {{columns: {name: string, type: string}[], values: any[][], took: number}} Table */
+/** @typedef {{columns: {name: string, type: string}[], values: any[][], took: number, warnings: string[]}} Table */
 
 /**
  * The `FROM` command for an index expression of `_search`.

@@ -74,6 +74,11 @@ function attachSourceTexts(hits, responseText, path) {
   }
 }
 
+/** @param {string} header The joined `Warning` headers, whose quoted texts are percent-encoded. */
+function parseWarnings(header) {
+  return [...header.matchAll(/299 Dunlin "([^"]*)"/g)].map(([, text]) => decodeURIComponent(text));
+}
+
 /**
  * Throws the server's reason if the request fails. A 401 also fires `unauthorized` on the window.
  * @param {string} path
@@ -111,6 +116,7 @@ export async function fetchJson(path, signal, body, method = body ? "POST" : "GE
   if (result?.hits?.hits?.length) attachSourceTexts(result.hits.hits, text, ["hits", "hits"]);
   for (const key of ["before", "after"])
     if (result?.[key]?.length) attachSourceTexts(result[key], text, [key]);
+  if (result?.columns) result.warnings = parseWarnings(response.headers.get("Warning") ?? "");
   if (response.ok && isJson) return result;
   const reason = result?.error?.root_cause?.[0]?.reason ?? result?.error?.reason ?? text.slice(0, 500);
   if (response.status === 401) dispatchEvent(new CustomEvent("unauthorized", { detail: reason }));

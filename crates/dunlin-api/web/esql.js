@@ -95,7 +95,8 @@ export function showEsql(state, viewSignal) {
   input.value = state.esql || defaultQuery;
   showAnalysis(async (signal) => {
     const table = await fetchTable(input.value, createQuery(state), signal);
-    const { columns, values, took } = table;
+    const { columns, values, took, warnings } = table;
+    getElement("hints").replaceChildren(...warnings.map((text) => createElement("div", "", text)));
     const rows = values.map((row) =>
       row.map((value) => (value === null ? createElement("span", "muted", "null") : formatCell(value))),
     );

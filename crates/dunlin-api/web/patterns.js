@@ -31,7 +31,8 @@ export function showPatterns(state, viewSignal) {
     const names = MESSAGE_FIELDS.filter((name) => fields.has(name));
     if (names.length === 0)
       throw new Error(`"${state.index}" has none of the fields ${MESSAGE_FIELDS.join(", ")}.`);
-    const message = names.length > 1 ? `COALESCE(${names.join(", ")})` : names[0];
+    const texts = names.map((name) => `TO_STRING(${name})`);
+    const message = texts.length > 1 ? `COALESCE(${texts.join(", ")})` : texts[0];
     const isCurrent = `@timestamp >= TO_DATETIME("${new Date(from).toISOString()}")`;
     const query = `${createSourceCommand(state.index)}
       | STATS total = COUNT(*), count = COUNT(*) WHERE ${isCurrent}, first = MIN(@timestamp) WHERE ${isCurrent},

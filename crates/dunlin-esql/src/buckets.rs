@@ -8,14 +8,14 @@ use dunlin_core::limits::MAX_RESULT_WINDOW;
 use dunlin_query::table::*;
 use dunlin_query::{
     Aggregation, AggregationKind, AggregationResult, BucketKey, BucketOrder, DateHistogramAggregation,
-    DateRounding, Metric, SearchRequest, SearchResult, SortOrder, TIMESTAMP_FIELD, TermsAggregation,
-    TimeZoneId, TrackTotalHits, Value, ValueSource,
+    DateRounding, Metric, SearchRequest, SearchResult, SortOrder, TermsAggregation, TimeZoneId,
+    TrackTotalHits, Value, ValueSource,
 };
 
 /// A larger `terms` aggregation would be scheduled as a heavy search.
 const MAX_TERM_COUNT: u32 = 2_048;
 const MAX_METRIC_COUNT: usize = 16;
-const MAX_EXACT_INTEGER: f64 = (1_u64 << 53) as f64;
+pub(crate) const MAX_EXACT_INTEGER: f64 = (1_u64 << 53) as f64;
 
 #[derive(PartialEq)]
 pub(crate) struct BucketPlan {
@@ -32,8 +32,14 @@ fn create_source(field: &InputField) -> ValueSource {
 }
 
 impl BucketPlan {
-    /// Adds the aggregations to `request`, if `grouping` has at most one stored key and one rounding of `@timestamp`.
-    pub fn lower_grouping(scan: &Scan, grouping: &Grouping, request: &mut SearchRequest) -> Option<Self> {
+    /// Adds the aggregations to `request`, if `grouping` has at most one stored key and one rounding of the row's time.
+    /// `is_row_time` tells whether a field is that time in every index.
+    pub fn lower_grouping(
+        scan: &Scan,
+        grouping: &Grouping,
+        is_row_time: impl Fn(&InputField) -> bool,
+        request: &mut SearchRequest,
+    ) -> Option<Self> {
         let find_field = |slot| scan.fields.iter().find(|field| field.slot == slot);
         let time_key = match &scan.stages[..] {
             _ if grouping.aggregates.len() > MAX_METRIC_COUNT => return None,
@@ -45,7 +51,7 @@ impl BucketPlan {
                 },
             ] => {
                 let [Expression::Column(slot)] = operands[..] else { return None };
-                let field = find_field(slot).filter(|field| field.name == TIMESTAMP_FIELD)?;
+                let field = find_field(slot).filter(|field| is_row_time(field))?;
                 Some((grouping.keys.iter().find(|key| key.0 == *output)?.1, field, *interval))
             }
             _ => return None,
@@ -60,7 +66,7 @@ impl BucketPlan {
             plan.aggregates.push((aggregate.clone(), field.map(|field| field.data_type)));
             let Some(field) = field else { continue };
             let (source, is_time) =
-                (create_source(field), field.name == TIMESTAMP_FIELD && field.data_type == DataType::Date);
+                (create_source(field), is_row_time(field) && field.data_type == DataType::Date);
             use AggregateFunction::*;
             let kind = match aggregate.function {
                 CountDistinct if field.data_type.is_string() => AggregationKind::Cardinality(source),

@@ -15,6 +15,8 @@ struct Literal {
     text: String,
     /// `text` as one term of a `query_string`, in which only an unescaped `*` is special.
     pattern: String,
+    /// As `pattern`, but with one term for each word.
+    word_patterns: String,
     has_wildcard: bool,
     is_quoted: bool,
 }
@@ -23,7 +25,9 @@ impl Literal {
     fn push_character(&mut self, character: char, is_wildcard: bool) {
         if !is_wildcard && !character.is_alphanumeric() {
             self.pattern.push('\\');
+            self.word_patterns.extend((!character.is_whitespace()).then_some('\\'));
         }
+        self.word_patterns.push(if character.is_whitespace() { ' ' } else { character });
         self.text.push(character);
         self.pattern.push(character);
         self.has_wildcard |= is_wildcard;
@@ -46,24 +50,52 @@ fn create_bool(occurrence: &str, clauses: Vec<Json<'static>>) -> Json<'static> {
     create_object([("bool", create_object([(occurrence, Json::Array(clauses))]))])
 }
 
-fn create_match(field: Option<&Literal>, value: &Literal) -> Json<'static> {
-    let field = field.filter(|field| !field.is_only_wildcard());
-    let (query_type, mut members) = match field {
-        None if value.is_only_wildcard() => ("match_all", Vec::new()),
-        Some(field) if value.is_only_wildcard() => {
-            return create_object([("exists", create_object([("field", create_string(&field.text))]))]);
-        }
-        _ if value.has_wildcard => ("query_string", vec![("query".into(), create_string(&value.pattern))]),
-        _ => {
-            let match_type = create_string(if value.is_quoted { "phrase" } else { "best_fields" });
-            ("multi_match", vec![("query".into(), create_string(&value.text)), ("type".into(), match_type)])
-        }
-    };
+fn create_field_query(
+    query_type: &str,
+    field: Option<&Literal>,
+    text: &str,
+    options: &[(&'static str, &str)],
+    is_lenient: bool,
+) -> Json<'static> {
+    let mut members = vec![("query".into(), create_string(text))];
+    members.extend(options.iter().map(|&(name, value)| (name.into(), create_string(value))));
     if let Some(field) = field {
         members.push(("fields".into(), Json::Array(vec![create_string(&field.text)])));
-        members.push(("lenient".into(), Json::Boolean(field.has_wildcard)));
+        members.push(("lenient".into(), Json::Boolean(is_lenient || field.has_wildcard)));
     }
     create_object([(query_type, Json::Object(members))])
+}
+
+fn create_match(field: Option<&Literal>, value: &Literal) -> Json<'static> {
+    let field = field.filter(|field| !field.is_only_wildcard());
+    match field {
+        None if value.is_only_wildcard() => create_object([("match_all", create_object([]))]),
+        Some(field) if value.is_only_wildcard() => {
+            create_object([("exists", create_object([("field", create_string(&field.text))]))])
+        }
+        _ if value.has_wildcard => create_wildcard_match(field, value),
+        _ => {
+            let match_type = if value.is_quoted { "phrase" } else { "best_fields" };
+            create_field_query("multi_match", field, &value.text, &[("type", match_type)], false)
+        }
+    }
+}
+
+/// A keyword must match the whole pattern, and text any of its words.
+fn create_wildcard_match(field: Option<&Literal>, value: &Literal) -> Json<'static> {
+    let whole_value = create_field_query("query_string", field, &value.pattern, &[], false);
+    if !value.text.contains(char::is_whitespace) {
+        return whole_value;
+    }
+    // In lower case, no word is an operator.
+    let words = value.word_patterns.to_lowercase();
+    let mut clauses =
+        vec![create_field_query("query_string", field, &words, &[("default_operator", "OR")], true)];
+    if field.is_some_and(|field| !field.has_wildcard) {
+        // A query without a token matches every row of the indexes in which the field is text.
+        clauses.push(create_field_query("multi_match", field, "\0", &[("zero_terms_query", "all")], true));
+    }
+    create_bool("should", vec![whole_value, create_bool("filter", clauses)])
 }
 
 struct Parser<'a> {

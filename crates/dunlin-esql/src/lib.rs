@@ -3,7 +3,7 @@
 //! [`parse_request`] needs no schema. [`QueryPlan::new`] binds the query to the schemas of its indexes, and lists the
 //! searches that can answer it, the cheapest first.
 //!
-//! Invariants: an answer comes from one search, so from one snapshot. What is unsupported is refused with its position.
+//! Invariants: the rows of an answer come from one search, so from one snapshot. What is unsupported is refused with its position.
 //! Every recursion is bounded by a stated limit.
 
 mod binder;
@@ -16,7 +16,9 @@ mod pushdown;
 mod request;
 mod rows;
 mod syntax;
+mod warnings;
 
 pub use output::{Format, write_table};
-pub use plan::{DEFAULT_LIMIT, PlannedSearch, QueryPlan};
+pub use plan::{PlannedSearch, QueryPlan};
 pub use request::{EsqlRequest, parse_request};
+pub use warnings::{MisfitSearch, Misfits};

@@ -64,7 +64,7 @@ impl Format {
     }
 }
 
-/// A column without a type has no cells.
+/// A column of mixed types has no cells.
 type OutputColumn<'a> = (&'a Column, &'a [Cell]);
 
 fn get_values(cells: &[Cell], row: usize) -> Result<&[Value]> {
@@ -79,12 +79,10 @@ pub fn write_table(
     format: Format,
     took_milliseconds: u64,
 ) -> Result<Vec<u8>> {
-    let mut typed_columns = table.columns.iter().map(|(_, cells)| &cells[..]);
-    let mut columns = Vec::from_iter(
-        plan.columns
-            .iter()
-            .map(|column| (column, column.data_type.and_then(|_| typed_columns.next()).unwrap_or_default())),
-    );
+    let columns = plan.columns.iter().zip(&table.columns);
+    let mut columns = Vec::from_iter(columns.map(|(column, (_, cells))| {
+        (column, if column.data_type == DataType::Mixed { &[][..] } else { cells })
+    }));
     let Format::Json { is_columnar, drops_null_columns } = format else {
         return write_lines(&columns, table.row_count, format);
     };
@@ -115,9 +113,7 @@ fn write_column_list(json: &mut JsonWriter, columns: &[OutputColumn]) {
     json.write_raw("[");
     for (column, _) in columns {
         json.write_separator().write_raw(r#"{"name":"#).write_string(&column.name);
-        json.write_key("type")
-            .write_string(column.data_type.map_or("unsupported", DataType::get_name))
-            .write_raw("}");
+        json.write_key("type").write_string(column.data_type.get_name()).write_raw("}");
     }
     json.write_raw("]");
 }
@@ -149,7 +145,7 @@ fn escape_text(text: &str, is_string: bool, format: Format) -> String {
         }
         Format::Csv { .. } => format!("{prefix}{text}"),
         _ => text.chars().fold(prefix.to_owned(), |mut output, character| {
-            if character.is_control() {
+            if character.is_control() || character == '\\' && format == Format::Tsv {
                 output.extend(character.escape_default())
             } else {
                 output.push(character)

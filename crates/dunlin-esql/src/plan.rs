@@ -1,22 +1,25 @@
 //! Splits the stages of a query between the leaves, the root and the receiving node.
 
+use std::collections::BTreeSet;
+
 use dunlin_core::limits::MAX_RESULT_WINDOW;
-use dunlin_core::{HashSet, Result};
+use dunlin_core::{HashMap, HashSet, Result};
 use dunlin_query::table::*;
 use dunlin_query::{
     Aggregation, AggregationKind, AggregationResult, HitContent, SearchRequest, SearchResponse, SortField,
-    SortKey, SortMissing, SortOrder, TrackTotalHits,
+    SortKey, SortMissing, SortOrder, TrackTotalHits, Value,
 };
 use dunlin_schema::{IndexSchema, TIMESTAMP_FIELD};
 
-use crate::binder::{BoundQuery, Column, ROW_METADATA, bind_query};
-use crate::buckets::BucketPlan;
+use crate::binder::{BoundQuery, Column, ROW_METADATA, bind_query, list_descriptions};
+use crate::buckets::{BucketPlan, MAX_EXACT_INTEGER};
 use crate::pushdown::intersect_queries;
 use crate::syntax::Position;
-use crate::{EsqlRequest, rows};
+use crate::warnings::{limit_warnings, truncate_name};
+use crate::{EsqlRequest, MisfitSearch, Misfits, rows};
 
 /// The rows of a query without `LIMIT`.
-pub const DEFAULT_LIMIT: u32 = 1_000;
+const DEFAULT_LIMIT: u32 = 1_000;
 const MAX_ROW_COUNT: u32 = MAX_RESULT_WINDOW as u32;
 
 #[derive(PartialEq)]
@@ -24,8 +27,12 @@ pub struct QueryPlan {
     pub(crate) columns: Vec<Column>,
     /// Alternatives, the cheapest first. The last one always yields a table.
     pub searches: Vec<PlannedSearch>,
+    /// `None` if every value that the searches read fits its column.
+    pub misfit_search: Option<MisfitSearch>,
     /// [`DEFAULT_LIMIT`] was added.
-    pub has_default_limit: bool,
+    has_default_limit: bool,
+    /// Those that depend on no row.
+    warnings: Vec<String>,
 }
 
 #[derive(PartialEq)]
@@ -47,6 +54,8 @@ enum Input {
     Rows {
         fields: Vec<InputField>,
         unbounded_position: Option<Position>,
+        /// The sort keys that the search compares as integers, and the query as doubles.
+        rounded_slots: Vec<Slot>,
     },
     Buckets(BucketPlan),
     Table,
@@ -70,8 +79,7 @@ fn prune_stages(query: &BoundQuery, stages: &[Stage], needed_slots: impl IntoIte
         kept.push(stage);
     }
     kept.reverse();
-    let mut fields =
-        Vec::from_iter(needed.iter().filter_map(|slot| Some(query.fields.get(slot)?.input.clone())));
+    let mut fields = Vec::from_iter(needed.iter().filter_map(|slot| query.fields.get(slot).cloned()));
     fields.sort_unstable_by_key(|field| field.slot);
     Scan { fields, stages: kept }
 }
@@ -79,6 +87,8 @@ fn prune_stages(query: &BoundQuery, stages: &[Stage], needed_slots: impl IntoIte
 struct Planner<'a> {
     query: &'a BoundQuery,
     schemas: &'a [IndexSchema],
+    /// By the slot of each stored field that a search reads, what the field is in each schema.
+    descriptions: HashMap<Slot, Vec<ColumnDescription>>,
     /// Has the filters, and no output.
     base_request: SearchRequest,
     /// The index of the first stage that depends on other rows. A sort does not until a later stage reads its order.
@@ -87,9 +97,13 @@ struct Planner<'a> {
 }
 
 impl QueryPlan {
-    /// `schemas` are the distinct ones of the query's indexes.
-    pub fn new(request: &EsqlRequest, schemas: &[IndexSchema]) -> Result<Self> {
-        let mut query = bind_query(request, schemas)?;
+    /// `schemas` are the distinct ones of the query's indexes. `fractional_fields` are those of [`Misfits`] of earlier plans.
+    pub fn new(
+        request: &EsqlRequest,
+        schemas: &[IndexSchema],
+        fractional_fields: &BTreeSet<String>,
+    ) -> Result<Self> {
+        let mut query = bind_query(request, schemas, fractional_fields)?;
         let bounds_rows = |stage: &Stage| match stage {
             Stage::Limit(_) => Some(true),
             Stage::Expand { .. } => Some(false),
@@ -100,41 +114,124 @@ impl QueryPlan {
             query.stages.push(Stage::Limit(DEFAULT_LIMIT));
             query.positions.push(query.positions.last().copied().unwrap_or(Position { line: 1, column: 1 }));
         }
-        let slots = Vec::from_iter(
-            query.columns.iter().filter(|column| column.data_type.is_some()).map(|column| column.slot),
-        );
-        let searches = if request.statement.source.is_none() {
-            vec![PlannedSearch {
-                request: None,
-                hit_content: HitContent::Metadata,
-                input: Input::SingleRow,
-                stages: query.stages,
-                slots,
-            }]
-        } else {
-            let base_request = SearchRequest {
-                query: intersect_queries(std::mem::take(&mut query.filters)),
-                size: 0,
-                track_total_hits: TrackTotalHits::Disabled,
-                ..SearchRequest::default()
-            };
-            let boundary = query
-                .stages
-                .iter()
-                .take_while(|stage| stage.is_row_local() || matches!(stage, Stage::Sort(_)))
-                .count();
-            let planner = Planner { query: &query, schemas, base_request, boundary, slots };
-            match &query.stages[boundary] {
-                Stage::Aggregate(grouping) => planner.plan_groups(grouping)?,
-                Stage::Limit(limit) => planner.plan_rows(*limit)?,
-                _ => planner.plan_rows(u32::MAX)?,
-            }
+        let slots = Vec::from_iter(query.columns.iter().map(|column| column.slot));
+        if request.statement.source.is_none() {
+            let (hit_content, input) = (HitContent::Metadata, Input::SingleRow);
+            let searches =
+                vec![PlannedSearch { request: None, hit_content, input, stages: query.stages, slots }];
+            let columns = query.columns;
+            return Ok(Self {
+                columns,
+                searches,
+                misfit_search: None,
+                has_default_limit,
+                warnings: Vec::new(),
+            });
+        }
+        let base_request = SearchRequest {
+            query: intersect_queries(query.filters.clone()),
+            size: 0,
+            track_total_hits: TrackTotalHits::Disabled,
+            ..SearchRequest::default()
         };
-        Ok(Self { columns: query.columns, searches, has_default_limit })
+        let is_leading = |stage: &&Stage| stage.is_row_local() || matches!(stage, Stage::Sort(_));
+        let boundary = query.stages.iter().take_while(is_leading).count();
+        let mut searched_fields = prune_stages(&query, &query.stages[..=boundary], []).fields;
+        base_request.query.visit_computed_fields(&mut |field| searched_fields.push(field.clone()));
+        searched_fields.sort_unstable_by_key(|field| field.slot);
+        searched_fields.dedup();
+        let describe_field = |field: &InputField| Ok((field.slot, list_descriptions(schemas, &field.name)?));
+        let descriptions = searched_fields.iter().map(describe_field).collect::<Result<_>>()?;
+        let planner = Planner { query: &query, schemas, descriptions, base_request, boundary, slots };
+        let searches = match &query.stages[boundary] {
+            Stage::Aggregate(grouping) => planner.plan_groups(grouping)?,
+            Stage::Limit(limit) => planner.plan_rows(*limit)?,
+            _ => planner.plan_rows(u32::MAX)?,
+        };
+        let warnings = planner.list_schema_warnings(&searched_fields)?;
+        searched_fields.retain(|field| {
+            !field.data_type.is_string()
+                && field.data_type != DataType::Mixed
+                && planner.holds_in_any_index(field.slot, |field| field.may_have_misfits)
+        });
+        let misfit_search =
+            (!searched_fields.is_empty()).then(|| MisfitSearch::new(searched_fields, &query.filters));
+        Ok(Self { columns: query.columns, searches, misfit_search, has_default_limit, warnings })
+    }
+
+    /// The warnings for `table`, which is the result of this plan.
+    pub fn list_warnings(&self, table: &Table, mut misfits: Misfits) -> Vec<String> {
+        for (column, (_, cells)) in self.columns.iter().zip(&table.columns) {
+            if column.data_type == DataType::Mixed {
+                let value_count = cells.iter().map(|cell| cell.get_values().len() as u64).sum();
+                misfits.record_counts(
+                    &column.name,
+                    DataType::Mixed,
+                    MisfitCounts { value_count, fraction_count: 0 },
+                );
+            }
+        }
+        let is_limited = self.has_default_limit && table.row_count == DEFAULT_LIMIT as usize;
+        let limit_warning =
+            is_limited.then(|| format!("No limit defined, adding default limit of [{DEFAULT_LIMIT}]"));
+        limit_warnings(
+            limit_warning.into_iter().chain(misfits.list_warnings()).chain(self.warnings.clone()).collect(),
+        )
     }
 }
 
 impl Planner<'_> {
+    fn holds_in_any_index(&self, slot: Slot, test: impl Fn(&ColumnDescription) -> bool) -> bool {
+        self.descriptions.get(&slot).is_some_and(|descriptions| descriptions.iter().any(test))
+    }
+
+    fn is_row_time(&self, field: &InputField) -> bool {
+        !self.holds_in_any_index(field.slot, |field| !field.is_row_time)
+    }
+
+    /// Whether the column `slot` rounds integers that a search tells apart.
+    fn rounds_integers(&self, slot: Slot) -> bool {
+        self.query.fields.get(&slot).is_some_and(|field| field.data_type == DataType::Double)
+            && self.holds_in_any_index(slot, |field| field.has_exact_integers)
+    }
+
+    /// Whether a search sorts and groups `slot` by exactly the values of its column.
+    fn has_search_keys(&self, slot: Slot) -> bool {
+        self.query.fields.get(&slot).is_some_and(|field| field.data_type != DataType::Mixed)
+            && !self.holds_in_any_index(slot, |field| field.may_have_misfits || field.differs_in_search)
+    }
+
+    fn list_schema_warnings(&self, searched_fields: &[InputField]) -> Result<Vec<String>> {
+        let mut warnings = Vec::new();
+        if self.query.has_pattern_columns && self.schemas.iter().any(|schema| schema.kinds.is_truncated()) {
+            warnings.push(
+                "an index has fields that are not listed, because they are too many or their names too long; select those by name".to_owned(),
+            );
+        }
+        let fetched_fields = prune_stages(self.query, &self.query.stages, self.slots.clone()).fields;
+        let names =
+            BTreeSet::from_iter(searched_fields.iter().chain(&fetched_fields).map(|field| &*field.name));
+        let (mut options, mut mappings) = (BTreeSet::new(), HashSet::default());
+        for schema in
+            self.schemas.iter().filter(|schema| mappings.insert(std::sync::Arc::as_ptr(&schema.mapping)))
+        {
+            dunlin_core::check_step(schema.mapping.fields.len() + schema.kinds.count_paths())?;
+            let declared = schema.mapping.fields.iter().filter(|field| field.1.unsupported_option.is_some());
+            let templated = schema.kinds.list_paths().filter(|_| !schema.mapping.rules.is_empty());
+            let candidates = declared.map(|field| field.0.as_str()).chain(templated.map(|(path, _)| path));
+            for name in candidates.filter(|name| names.contains(name)) {
+                options.extend(describe_column(schema, name).ignored_option.map(|option| (name, option)));
+            }
+        }
+        warnings.extend(options.into_iter().map(|(name, option)| {
+            format!(
+                "field [{}] is declared with [{option}], which is not applied to its values",
+                truncate_name(name)
+            )
+        }));
+        Ok(warnings)
+    }
+
     fn create_scan(&self, needed_slots: impl IntoIterator<Item = Slot>) -> Result<Scan> {
         let stages = Vec::from_iter(
             self.query.stages[..self.boundary].iter().filter(|stage| stage.is_row_local()).cloned(),
@@ -173,19 +270,21 @@ impl Planner<'_> {
             prune_stages(self.query, &self.query.stages[self.boundary + 1..], self.slots.clone()).stages;
         let (mut searches, mut request) = (Vec::new(), self.base_request.clone());
         // A bucket counts a row as often as its `_doc_count` says.
-        let has_weights = self.schemas.iter().any(|schema| describe_column(schema, "_doc_count").is_some());
-        // A metric reads the booleans and dates among an undeclared field's numbers, which are null in its column.
-        let mut operands =
-            grouping.aggregates.iter().filter_map(|aggregate| self.query.fields.get(&aggregate.input?));
-        let has_mixed_operand =
-            operands.any(|field| field.description.may_have_other_types && field.input.data_type.is_number());
+        let has_weights = (list_descriptions(self.schemas, "_doc_count")?.iter())
+            .any(|field| field.is_present || field.is_unlisted);
+        // A metric reads the values that do not fit its field's type, and a key of that kind is detected.
+        let mut operands = grouping.aggregates.iter().filter_map(|aggregate| aggregate.input);
+        let differs_in_search = |field: &InputField| {
+            field.data_type == DataType::Mixed
+                || self.holds_in_any_index(field.slot, |field| field.differs_in_search)
+        };
         if !has_weights
-            && !has_mixed_operand
-            && let Some(mut plan) = BucketPlan::lower_grouping(&scan, grouping, &mut request)
+            && !scan.fields.iter().any(differs_in_search)
+            && !operands.any(|slot| self.holds_in_any_index(slot, |field| field.may_have_misfits))
+            && let Some(mut plan) =
+                BucketPlan::lower_grouping(&scan, grouping, |field| self.is_row_time(field), &mut request)
         {
-            if grouping.keys.iter().all(|key| {
-                self.query.fields.get(&key.0).is_some_and(|field| !field.description.may_have_other_types)
-            }) {
+            if grouping.keys.iter().all(|key| self.has_search_keys(key.0) && !self.rounds_integers(key.0)) {
                 plan.lower_limit(&final_stages, &mut request);
             }
             searches.push(self.create_search(request, Input::Buckets(plan), final_stages.clone()));
@@ -202,41 +301,64 @@ impl Planner<'_> {
         let list_keys = |stage: &Stage| if let Stage::Sort(sort) = stage { sort.clone() } else { Vec::new() };
         let sort = Vec::from_iter(self.query.stages[..self.boundary].iter().rev().flat_map(list_keys));
         let scan = self.create_scan(sort.iter().map(|key| key.slot))?;
-        let translate_key = |key: &SortColumn| {
-            let field = self.query.fields.get(&key.slot).filter(|field| {
-                !field.description.may_have_other_types && field.description.comparison.is_some()
-            })?;
-            let is_null_first = key.is_null_first && field.input.name != TIMESTAMP_FIELD;
-            let missing = if is_null_first { SortMissing::First } else { SortMissing::Last };
-            Some(SortField { missing, ..SortField::new(SortKey::Field(field.input.name.clone()), key.order) })
-        };
-        let request = match sort.iter().map(translate_key).collect::<Option<Vec<_>>>() {
-            Some(mut sort) if limit <= MAX_ROW_COUNT => {
-                if sort.is_empty() {
-                    sort.push(SortField::new(
-                        SortKey::Field(TIMESTAMP_FIELD.to_owned()),
-                        SortOrder::Descending,
-                    ));
-                }
-                let filter = (!scan.stages.is_empty()).then(|| {
-                    dunlin_query::Query::Computed(ComputedFilter { scan, regular_outcome: None }.into())
-                });
-                let query =
-                    intersect_queries([self.base_request.query.clone()].into_iter().chain(filter).collect());
-                SearchRequest { query, sort, size: limit, ..self.base_request.clone() }
-            }
-            _ => self.create_table_request(
-                scan,
-                TableOutput::TopRows { sort, limit: limit.min(MAX_ROW_COUNT + 1) },
-            ),
-        };
         let Scan { fields, stages } = prune_stages(self.query, &self.query.stages, self.slots.clone());
         let hit_content = rows::select_hit_content(&fields, self.schemas)?;
-        let input = Input::Rows {
-            fields,
-            unbounded_position: (limit > MAX_ROW_COUNT).then_some(self.query.positions[self.boundary]),
+        let unbounded_position = (limit > MAX_ROW_COUNT).then_some(self.query.positions[self.boundary]);
+        let create_search = |request, rounded_slots| {
+            let input = Input::Rows { fields: fields.clone(), unbounded_position, rounded_slots };
+            PlannedSearch {
+                hit_content: hit_content.clone(),
+                ..self.create_search(request, input, stages.clone())
+            }
         };
-        Ok(vec![PlannedSearch { hit_content, ..self.create_search(request, input, stages) }])
+        let mut searches = Vec::new();
+        if let Some(search_sort) = self.translate_sort(&sort).filter(|_| limit <= MAX_ROW_COUNT) {
+            let filter = (!scan.stages.is_empty()).then(|| scan.clone().into());
+            let query =
+                intersect_queries([self.base_request.query.clone()].into_iter().chain(filter).collect());
+            let request =
+                SearchRequest { query, sort: search_sort, size: limit, ..self.base_request.clone() };
+            let rounded_slots =
+                Vec::from_iter(sort.iter().map(|key| key.slot).filter(|&slot| self.rounds_integers(slot)));
+            let is_certain = rounded_slots.is_empty();
+            searches.push(create_search(request, rounded_slots));
+            if is_certain {
+                return Ok(searches);
+            }
+        }
+        let output = TableOutput::TopRows { sort, limit: limit.min(MAX_ROW_COUNT + 1) };
+        searches.push(create_search(self.create_table_request(scan, output), Vec::new()));
+        Ok(searches)
+    }
+
+    /// The keys with which a search returns rows in the order of `sort`, and its ties newest first.
+    fn translate_sort(&self, sort: &[SortColumn]) -> Option<Vec<SortField>> {
+        let translate_key = |key: &SortColumn| {
+            let field = self.query.fields.get(&key.slot).filter(|_| self.has_search_keys(key.slot))?;
+            let is_row_time = self.is_row_time(field);
+            // A search also ranks a date that is out of range, and a number that overflows its type.
+            if field.data_type.is_date() && !is_row_time
+                || field.name == "_index"
+                || self.holds_in_any_index(key.slot, |field| field.has_narrow_floats)
+            {
+                return None;
+            }
+            let missing =
+                if key.is_null_first && !is_row_time { SortMissing::First } else { SortMissing::Last };
+            Some(SortField { missing, ..SortField::new(SortKey::Field(field.name.clone()), key.order) })
+        };
+        let mut keys = sort.iter().map(translate_key).collect::<Option<Vec<_>>>()?;
+        let newest_first = SortField::new(SortKey::Field(TIMESTAMP_FIELD.to_owned()), SortOrder::Descending);
+        match keys.first() {
+            None => keys.push(newest_first),
+            // Only then does a search break ties that way.
+            Some(first) if *first == newest_first => {}
+            Some(_) => keys.extend([
+                SortField { nanosecond_override: Some(true), ..newest_first },
+                SortField::new(SortKey::Doc, SortOrder::Descending),
+            ]),
+        }
+        Some(keys)
     }
 }
 
@@ -247,7 +369,12 @@ impl PlannedSearch {
     }
 
     /// The result of the query, or `None` if `response` does not determine it and the next search must run.
-    pub fn compute_table(&self, mut response: SearchResponse) -> Result<Option<Table>> {
+    /// Adds those of the fetched rows to `misfits`.
+    pub fn compute_table(
+        &self,
+        mut response: SearchResponse,
+        misfits: &mut Misfits,
+    ) -> Result<Option<Table>> {
         let table = match (&self.input, response.result.aggregations.first_mut()) {
             (Input::SingleRow, _) => Some(Table { row_count: 1, columns: Vec::new() }),
             (Input::Table, Some(AggregationResult::Table(table))) => return Ok(Some(std::mem::take(table))),
@@ -261,7 +388,14 @@ impl PlannedSearch {
                     "this command gets more than {MAX_ROW_COUNT} rows; filter, aggregate or limit them first"
                 )));
             }
-            (Input::Rows { fields, .. }, _) => Some(rows::read_table(fields, &response)?),
+            (Input::Rows { fields, rounded_slots, .. }, _) => {
+                let table = rows::read_table(fields, &response, misfits)?;
+                let keys = table.columns.iter().filter(|(slot, _)| rounded_slots.contains(slot));
+                let mut values = keys.flat_map(|(_, cells)| cells).flat_map(Cell::get_values);
+                let is_rounded = values
+                    .any(|value| matches!(value, Value::Float(float) if float.abs() >= MAX_EXACT_INTEGER));
+                (!is_rounded).then_some(table)
+            }
         };
         table.map(|table| run_stages(table, &self.stages, &self.slots)).transpose()
     }
@@ -269,7 +403,9 @@ impl PlannedSearch {
 
 #[cfg(test)]
 mod tests {
-    use dunlin_schema::{FieldKinds, Mapping, PathRule, RuleEffect, ValueKind};
+    use dunlin_schema::{
+        FieldKinds, FieldMapping, FieldType, Mapping, PathRule, RuleEffect, UnlistedPaths, ValueKind,
+    };
 
     use super::*;
 
@@ -283,10 +419,53 @@ mod tests {
         let schemas = [IndexSchema { mapping, kinds: FieldKinds::from_sorted(kinds, false) }];
         let list_columns = |query: &str| {
             let request = crate::parse_request(format!(r#"{{"query": "{query}"}}"#).as_bytes(), 0).unwrap();
-            let columns = QueryPlan::new(&request, &schemas).unwrap().columns;
+            let columns = QueryPlan::new(&request, &schemas, &BTreeSet::new()).unwrap().columns;
             Vec::from_iter(columns.into_iter().map(|column| column.name))
         };
         assert_eq!(list_columns("FROM logs"), ["@timestamp", "level"]);
         assert_eq!(list_columns("FROM logs | KEEP secret.token"), ["secret.token"]);
+    }
+
+    fn create_plan(query: &str, schemas: &[IndexSchema]) -> QueryPlan {
+        let request = crate::parse_request(format!(r#"{{"query": {query:?}}}"#).as_bytes(), 0).unwrap();
+        QueryPlan::new(&request, schemas, &BTreeSet::new()).unwrap()
+    }
+
+    fn create_schema(fields: &[(&str, FieldType)], text_paths: &[&str]) -> IndexSchema {
+        let fields =
+            fields.iter().map(|&(name, field_type)| (name.to_owned(), FieldMapping::new(field_type)));
+        let kinds = text_paths.iter().map(|&path| (path, ValueKind::Text.into()));
+        let mapping = Mapping { fields: fields.collect(), ..Mapping::default() }.into();
+        IndexSchema { mapping, kinds: FieldKinds::from_sorted(kinds, UnlistedPaths::None) }
+    }
+
+    #[test]
+    fn each_index_gets_its_own_time_range_and_clause() {
+        let declared = [(TIMESTAMP_FIELD, FieldType::DateNanos), ("trace", FieldType::Keyword)];
+        let schemas = [create_schema(&[], &["trace"]), create_schema(&declared, &[])];
+        let query = r#"FROM logs | WHERE @timestamp >= "1970-01-02" AND trace == "0af7651916cd43dd8448eb211c803115"
+            | SORT @timestamp DESC | LIMIT 5"#;
+        let plan = create_plan(query, &schemas);
+        let request = plan.searches[0].request.as_ref().unwrap();
+        assert_eq!((request.size, request.sort.len()), (5, 1));
+        for schema in &schemas {
+            let schema = dunlin_query::BoundSchema { mapping: &schema.mapping, kinds: Some(&schema.kinds) };
+            let plan = dunlin_query::SearchPlan::compile(request, schema).unwrap();
+            assert_eq!(plan.get_time_range().start, dunlin_core::convert_from_milliseconds(86_400_000));
+            assert!(plan.is_identifier_lookup());
+        }
+    }
+
+    #[test]
+    fn fields_are_listed_only_if_the_result_depends_on_them() {
+        let schemas = [create_schema(&[], &["host", "level", "tags"])];
+        let count_bound_fields = |query: &str| {
+            let request = crate::parse_request(format!(r#"{{"query": "{query}"}}"#).as_bytes(), 0).unwrap();
+            bind_query(&request, &schemas, &BTreeSet::new()).unwrap().fields.len()
+        };
+        assert_eq!(count_bound_fields("FROM logs | MV_EXPAND tags | RENAME tags AS tag | STATS BY tag"), 1);
+        assert_eq!(count_bound_fields("FROM logs | RENAME tags AS tag | KEEP t*"), 4);
+        let columns = create_plan("FROM logs | DROP level | RENAME host AS zone", &schemas).columns;
+        assert_eq!(Vec::from_iter(columns.iter().map(|column| &column.name)), ["@timestamp", "zone", "tags"]);
     }
 }

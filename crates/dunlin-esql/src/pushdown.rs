@@ -1,25 +1,21 @@
 //! Translates a condition on stored fields into a query that matches exactly the same rows.
 //!
-//! An index clause matches a row if any of its values does, whereas a comparison with several values is null. So a
-//! computed filter follows each clause. It tests no row of a group whose column is single-valued and has the field's type.
+//! Each comparison becomes a computed filter of its own, for which every index then selects its own clause.
 
 use dunlin_core::HashMap;
-use dunlin_query::BinaryOperator::{self, *};
+use dunlin_query::BinaryOperator::Equal;
 use dunlin_query::table::*;
-use dunlin_query::{
-    BoolQuery, CaseMode, FieldPattern, Literal, MAX_PATTERN_CHARACTERS, Predicate, Query, RangeBound, Value,
-};
-use dunlin_schema::{KEYWORD_SUFFIX, TIMESTAMP_FIELD};
+use dunlin_query::{BoolQuery, Query};
 
-use crate::binder::{ROW_METADATA, StoredField};
+use crate::binder::ROW_METADATA;
 use crate::syntax::Position;
 
 pub(crate) struct FilterTranslator<'a> {
-    pub fields: &'a HashMap<Slot, StoredField>,
+    pub fields: &'a HashMap<Slot, InputField>,
     pub text_queries: &'a HashMap<Slot, (Query, Position)>,
 }
 
-/// The intersection of `queries`, with the computed filters last.
+/// The intersection of `queries`, as one list of filters.
 pub(crate) fn intersect_queries(queries: Vec<Query>) -> Query {
     let mut filter = Vec::new();
     for query in queries {
@@ -33,7 +29,6 @@ pub(crate) fn intersect_queries(queries: Vec<Query>) -> Query {
             query => filter.push(query),
         }
     }
-    filter.sort_by_key(|query| matches!(query, Query::Computed(_)));
     if filter.is_empty() {
         Query::MatchAll
     } else {
@@ -43,15 +38,6 @@ pub(crate) fn intersect_queries(queries: Vec<Query>) -> Query {
 
 fn unite_queries(should: Vec<Query>) -> Query {
     Query::Bool(BoolQuery { should, ..BoolQuery::default() })
-}
-
-/// Whether `operator` holds for a value that is less than its operand, equal to it, and greater.
-fn list_outcomes(operator: BinaryOperator) -> [bool; 3] {
-    [
-        matches!(operator, Less | LessOrEqual | NotEqual),
-        matches!(operator, LessOrEqual | Equal | GreaterOrEqual),
-        matches!(operator, Greater | GreaterOrEqual | NotEqual),
-    ]
 }
 
 impl FilterTranslator<'_> {
@@ -91,27 +77,15 @@ impl FilterTranslator<'_> {
         let mut slots = condition.list_slots();
         slots.sort_unstable();
         slots.dedup();
-        let find_input = |slot| {
-            self.fields
-                .get(slot)
-                .map(|field| field.input.clone())
-                .filter(|input| !ROW_METADATA.contains(&&*input.name))
-        };
+        let find_input =
+            |slot| self.fields.get(slot).cloned().filter(|input| !ROW_METADATA.contains(&&*input.name));
         let fields = slots.iter().map(find_input).collect::<Option<Vec<_>>>()?;
-        let clause = self.translate_comparison(condition, expected);
-        if clause.is_some() && fields[0].name == TIMESTAMP_FIELD {
-            return clause;
-        }
         let test = if expected {
             condition.clone()
         } else {
             Expression::Call(Function::Not, vec![condition.clone()])
         };
-        let filter = ComputedFilter {
-            scan: Scan { fields, stages: vec![Stage::Filter(test)] },
-            regular_outcome: clause.as_ref().map(|_| true),
-        };
-        Some(intersect_queries(clause.into_iter().chain([Query::Computed(filter.into())]).collect()))
+        Some(Scan { fields, stages: vec![Stage::Filter(test)] }.into())
     }
 
     /// For the conditions that are never null: a full-text function, and a test of `_id` for constants.
@@ -127,83 +101,7 @@ impl FilterTranslator<'_> {
             },
             Expression::Constant(_) => return None,
         };
-        (self.fields.get(slot)?.input.name == "_id")
+        (self.fields.get(slot)?.name == "_id")
             .then(|| Query::Ids(values.iter().map(|id| format_value(id).into_owned()).collect()))
-    }
-
-    /// An index clause that is right for every row with at most one value.
-    fn translate_comparison(&self, condition: &Expression, expected: bool) -> Option<Query> {
-        let Expression::Call(function, operands) = condition else { return None };
-        let (slot, constant, is_reversed) = match &operands[..] {
-            [Expression::Column(slot)] => (slot, None, false),
-            [Expression::Column(slot), Expression::Constant(cell)] => (slot, cell.get_single_value(), false),
-            [Expression::Constant(cell), Expression::Column(slot)] => (slot, cell.get_single_value(), true),
-            _ => return None,
-        };
-        let StoredField { input: InputField { name, data_type, .. }, description } = self.fields.get(slot)?;
-        let Comparison { uses_keyword_suffix, max_length } = description.comparison?;
-        let name = format!("{name}{}", if uses_keyword_suffix { KEYWORD_SUFFIX } else { "" });
-        let create_clause = |predicate| Query::from_field(FieldPattern::from_name(&name), predicate);
-        let create_literal = |value: &Value| match value {
-            Value::Date(timestamp) if *data_type == DataType::Date => Some(Literal {
-                text: format_value(value).into(),
-                is_string: true,
-                ..Literal::from_timestamp(*timestamp)
-            }),
-            Value::Date(timestamp) | Value::DateNanos(timestamp) => {
-                (*data_type == DataType::DateNanos).then(|| Literal {
-                    text: format_value(value).into(),
-                    is_string: true,
-                    ..Literal::from_timestamp(*timestamp)
-                })
-            }
-            Value::String(text) => max_length
-                .is_none_or(|length| text.len() <= length as usize)
-                .then(|| Literal::from_text(text)),
-            Value::Float(_) if *data_type != DataType::Double => None,
-            // The column rounds a stored integer of this magnitude, and a clause does not.
-            _ if *data_type == DataType::Double && value.to_f64()?.abs() >= (1_u64 << 53) as f64 => None,
-            _ => Some(Literal {
-                is_string: *data_type == DataType::Ip,
-                ..Literal::from_text(format_value(value))
-            }),
-        };
-        let (case_mode, mut is_negated) = (CaseMode::Sensitive, !expected);
-        let predicate = match function {
-            Function::Compare(operator) => {
-                let (value, mut outcomes) =
-                    (create_literal(constant?)?, list_outcomes(*operator).map(|outcome| outcome == expected));
-                if is_reversed {
-                    outcomes.reverse();
-                }
-                let [accepts_less, is_inclusive, accepts_greater] = outcomes;
-                is_negated = accepts_less && accepts_greater;
-                let create_bound = || RangeBound { value: value.clone(), is_inclusive, is_normalized: false };
-                match accepts_less == accepts_greater {
-                    true => Predicate::Term { value, is_case_insensitive: false },
-                    false if max_length.is_some() || *data_type == DataType::Boolean => return None,
-                    false => Predicate::Range {
-                        lower: accepts_greater.then(create_bound),
-                        upper: accepts_less.then(create_bound),
-                    },
-                }
-            }
-            Function::In(values) => {
-                Predicate::Terms(values.iter().map(create_literal).collect::<Option<_>>()?)
-            }
-            _ if max_length.is_some() || is_reversed => return None,
-            Function::Matches(pattern) if pattern.syntax == PatternSyntax::Wildcard => {
-                Predicate::Wildcard { pattern: pattern.text.clone(), case_mode }
-            }
-            Function::Matches(pattern) => Predicate::Regexp { pattern: pattern.text.clone(), case_mode },
-            Function::StartsWith => Predicate::Prefix {
-                prefix: Some(format_value(constant?).into_owned())
-                    .filter(|prefix| (1..MAX_PATTERN_CHARACTERS).contains(&prefix.len()))?,
-                case_mode,
-            },
-            _ => return None,
-        };
-        // A clause's complement has the rows without a value, so a negation is left to the computed filter.
-        (!is_negated).then(|| create_clause(predicate))
     }
 }

@@ -45,6 +45,7 @@ fn read_value(node: Node) -> Result<Value> {
         Json::Number(text) => text
             .parse()
             .map(Value::Integer)
+            .or_else(|_| text.parse().map(Value::Unsigned))
             .ok()
             .or_else(|| text.parse().ok().filter(|float: &f64| float.is_finite()).map(Value::Float)),
         _ => None,

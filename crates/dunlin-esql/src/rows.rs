@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 
 use dunlin_core::{HashMap, Result, check_step, format_error};
-use dunlin_query::table::{InputField, SourceReader, SourceValue, Table};
+use dunlin_query::table::{InputField, MisfitCounts, SourceReader, SourceValue, Table};
 use dunlin_query::{AggregationResult, HitContent, SearchResponse, SourcePatterns, Value};
 use dunlin_schema::{FieldKinds, IndexSchema};
 
+use crate::Misfits;
 use crate::binder::ROW_METADATA;
 
 /// With more fields, matching their patterns costs more than fetching whole sources.
@@ -16,12 +17,10 @@ const MAX_FILTERED_FIELD_COUNT: usize = 8;
 /// `None` for row metadata.
 fn create_readers(fields: &[InputField], schema: &IndexSchema) -> Result<Vec<Option<SourceReader>>> {
     check_step(64 * fields.len())?;
-    fields
-        .iter()
-        .map(|field| {
-            (!ROW_METADATA.contains(&&*field.name)).then(|| SourceReader::new(schema, field)).transpose()
-        })
-        .collect()
+    let create_reader = |field: &InputField| {
+        (!ROW_METADATA.contains(&&*field.name)).then(|| SourceReader::new(schema, field))
+    };
+    Ok(fields.iter().map(create_reader).collect())
 }
 
 pub(crate) fn select_hit_content(fields: &[InputField], schemas: &[IndexSchema]) -> Result<HitContent> {
@@ -46,7 +45,11 @@ pub(crate) fn select_hit_content(fields: &[InputField], schemas: &[IndexSchema])
     })
 }
 
-pub(crate) fn read_table(fields: &[InputField], response: &SearchResponse) -> Result<Table> {
+pub(crate) fn read_table(
+    fields: &[InputField],
+    response: &SearchResponse,
+    misfits: &mut Misfits,
+) -> Result<Table> {
     let hits = match response.result.aggregations.first() {
         Some(AggregationResult::TopHits { hits, .. }) => hits,
         _ => &response.result.hits,
@@ -54,6 +57,7 @@ pub(crate) fn read_table(fields: &[InputField], response: &SearchResponse) -> Re
     let mut columns = Vec::from_iter(fields.iter().map(|field| (field.slot, Vec::with_capacity(hits.len()))));
     let (mut readers_by_index, mut values_by_path) =
         (HashMap::default(), HashMap::<String, Vec<SourceValue>>::default());
+    let mut misfit_counts = vec![MisfitCounts::default(); fields.len()];
     for hit in hits {
         let (index, row) = response
             .get_row(hit)
@@ -89,17 +93,24 @@ pub(crate) fn read_table(fields: &[InputField], response: &SearchResponse) -> Re
                 }
             })?;
         }
-        for ((reader, field), (_, cells)) in readers.iter().zip(fields).zip(&mut columns) {
+        let outputs = columns.iter_mut().zip(&mut misfit_counts);
+        for ((reader, field), ((_, cells), counts)) in readers.iter().zip(fields).zip(outputs) {
             cells.push(match reader {
-                Some(reader) => reader.read_cell(&index.name, row.metadata.timestamp, |path| {
-                    values_by_path.get(path).map_or(&[], Vec::as_slice)
-                }),
+                Some(reader) => reader.read_cell(
+                    &index.name,
+                    row.metadata.timestamp,
+                    |path| values_by_path.get(path).map_or(&[], Vec::as_slice),
+                    counts,
+                ),
                 None if field.name == "_id" => {
                     Value::String(row.metadata.id.encode(index.uuid).to_string()).into()
                 }
                 None => Value::Integer(row.metadata.version as i64).into(),
             });
         }
+    }
+    for (field, counts) in fields.iter().zip(misfit_counts) {
+        misfits.record_counts(&field.name, field.data_type, counts);
     }
     Ok(Table { row_count: hits.len(), columns })
 }

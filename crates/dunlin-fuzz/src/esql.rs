@@ -14,11 +14,15 @@ pub fn check_query(input: &[u8]) {
     let kinds =
         FieldKinds::from_sorted([("level", ValueKind::Text.into()), ("n", ValueKind::Integer.into())], false);
     let schemas = [IndexSchema { mapping: Arc::default(), kinds }];
-    let Some(plan) = accept_client_error(QueryPlan::new(&request, &schemas)) else { return };
+    let Some(plan) = accept_client_error(QueryPlan::new(&request, &schemas, &Default::default())) else {
+        return;
+    };
     for search in &plan.searches {
         if let Some(request) = &search.request {
             accept_client_error(SearchPlan::compile(request, &*schemas[0].mapping));
-        } else if let Some(table) = accept_client_error(search.compute_table(SearchResponse::default())) {
+        } else if let Some(table) =
+            accept_client_error(search.compute_table(SearchResponse::default(), &mut Default::default()))
+        {
             let (table, format) =
                 (table.unwrap(), Format::Json { is_columnar: false, drops_null_columns: false });
             accept_client_error(write_table(&plan, &table, Format::Text, 0));

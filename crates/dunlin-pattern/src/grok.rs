@@ -36,9 +36,20 @@ pub struct GrokField {
     pub is_built_in: bool,
     /// The groups of each distinct reference, such as `%{INT:size}`, that captures the field.
     groups: Vec<Vec<usize>>,
+    /// The same groups, in the order of the pattern.
+    ordered_groups: Vec<usize>,
 }
 
 impl GrokField {
+    /// After a match of `text`, the value of each capture that took part in it, in the order of the pattern.
+    pub fn list_all_values<'text>(
+        &self,
+        text: &'text str,
+        captures: &Captures,
+    ) -> impl Iterator<Item = &'text str> {
+        self.ordered_groups.iter().filter_map(|&group| text.get(captures.get_range(group)?))
+    }
+
     /// After a match of `text`, the first value of each distinct reference that took part in it.
     pub fn list_values<'text>(
         &self,
@@ -100,7 +111,9 @@ impl Grok {
                 groups.push(Vec::new());
                 groups.len() - 1
             });
-            groups[index].extend(regex.find_group_number(&format!("g{capture}")));
+            let group = regex.find_group_number(&format!("g{capture}"));
+            groups[index].extend(group);
+            fields[reference.0].ordered_groups.extend(group);
         }
         Ok(Self { regex, fields })
     }
@@ -252,6 +265,7 @@ impl<'a> Expansion<'a> {
                 name: name.to_owned(),
                 capture_type,
                 is_built_in: built_in.is_some(),
+                ordered_groups: Vec::new(),
                 groups: Vec::new(),
             });
             self.fields.len() - 1

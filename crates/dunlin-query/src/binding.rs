@@ -87,6 +87,8 @@ impl<'a> BoundSchema<'a> {
 #[derive(Default)]
 struct PathSelection {
     names: BTreeSet<String>,
+    /// Those of `names` whose JSON types matter too.
+    exact_names: BTreeSet<String>,
     /// The literal start of each pattern, and whether one of its predicates [`depends_on_types`]. Otherwise the pattern
     /// depends only on the paths whose first value chooses a dynamic template.
     prefixes: BTreeMap<String, bool>,
@@ -102,6 +104,15 @@ impl PathSelection {
     fn from_request(request: &SearchRequest) -> Self {
         let mut selection = Self::default();
         request.visit_value_fields(&mut |name| selection.add_name(name));
+        let mut add_input = |field: &table::InputField| {
+            selection.exact_names.extend(field.depends_on_json_types().then(|| field.name.clone()))
+        };
+        request.query.visit_computed_fields(&mut add_input);
+        for aggregation in &request.aggregations {
+            if let AggregationKind::Table(table) = &aggregation.kind {
+                table.scan.fields.iter().for_each(&mut add_input);
+            }
+        }
         request.visit_queries(&mut |query| {
             query.visit_field_queries(&mut |query| {
                 for query in [query].into_iter().chain(&query.create_text_query()) {
@@ -232,7 +243,9 @@ fn bind_kinds<'a>(
             (selection.select_named_kinds(schema), selection.select_pattern_kinds(schema)?);
         // A deletion is also checked against the other kinds that a field has held.
         for (path, kind) in named.iter_mut().chain(&mut others).filter(|_| !is_deletion) {
-            *kind = normalize_kind(schema.mapping, path, *kind);
+            if !selection.exact_names.contains(*path) {
+                *kind = normalize_kind(schema.mapping, path, *kind);
+            }
         }
         let unlisted_paths = schema.kinds.map_or(UnlistedPaths::Any, FieldKinds::get_unlisted_paths);
         if !schema.has_all_kinds() || is_deletion || selection.has_tokenless_pattern {

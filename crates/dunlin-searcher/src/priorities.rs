@@ -57,6 +57,7 @@ fn hash_query(query: &Query) -> u64 {
         {
             0
         }
+        Query::Computed(filter) if filter.find_range_field() == Some(TIMESTAMP_FIELD) => 0,
         _ => hash_message(query),
     }
 }

@@ -48,6 +48,7 @@ pub(crate) fn hash_search_shape(request: &SearchRequest) -> u64 {
             Query::Field(FieldQuery { predicate: Predicate::Range { .. }, fields, .. }) => {
                 hash_message(fields)
             }
+            Query::Computed(filter) if let Some(name) = filter.find_range_field() => hash_message(&name),
             _ => hash_message(query),
         }
     }

@@ -68,7 +68,8 @@ pub use minute_counts::{CountedValue, MINUTE_MILLISECONDS, MinuteCounts};
 pub use packed::PackedArray;
 pub use raw_members::{decode_raw_key, list_first_raw_members, list_raw_members};
 pub use read::{
-    ColumnId, ColumnInfo, FetchedRow, NumberTexts, RowGroup, RowMetadata, SegmentReader, verify_segment,
+    ColumnId, ColumnInfo, FetchedRow, NumberTexts, RowGroup, RowMetadata, SegmentReader, ValueOrder,
+    verify_segment,
 };
 pub use row_keys::{
     KeyFilter, NumberBounds, PathHash, RowKeys, append_string_keys, append_token_keys, extend_bounds,

@@ -4,6 +4,7 @@ mod fetch;
 mod number_texts;
 mod row_group;
 mod source_writer;
+mod value_order;
 
 use std::cell::LazyCell;
 use std::ops::Range;
@@ -18,6 +19,7 @@ pub use self::fetch::{FetchedRow, RowMetadata};
 pub use self::number_texts::NumberTexts;
 pub(crate) use self::row_group::Column;
 pub use self::row_group::RowGroup;
+pub use self::value_order::ValueOrder;
 use crate::document::TIMESTAMP_FIELD;
 use crate::filter::{KeyLevel, find_block, get_filter_chunk, may_contain};
 use crate::footer::{Footer, SystemSection};

@@ -150,8 +150,8 @@ impl ClusterClient {
     }
 
     pub async fn fetch_text(&self, path_segments: &[&str], query: &str) -> Result<String> {
-        self.send_with_retries(|| self.create_request(Method::GET, path_segments, query), usize::MAX, Ok)
-            .await
+        let create_attempt = || self.create_request(Method::GET, path_segments, query);
+        Ok(self.send_with_retries(create_attempt, usize::MAX, Ok).await?.0)
     }
 
     pub async fn post_json<T: DeserializeOwned>(
@@ -171,6 +171,17 @@ impl ClusterClient {
         body: String,
         max_response_bytes: usize,
     ) -> Result<T> {
+        Ok(self.post_json_with_headers(path_segments, query, body, max_response_bytes).await?.0)
+    }
+
+    /// As [`Self::post_limited_json`], but also returns the headers of the response.
+    pub async fn post_json_with_headers<T: DeserializeOwned>(
+        &self,
+        path_segments: &[&str],
+        query: &str,
+        body: String,
+        max_response_bytes: usize,
+    ) -> Result<(T, HeaderMap)> {
         let parse_response = |text: String| {
             serde_json::from_str(&text).map_err(|error| FailedAttempt {
                 // A proxy that uses HTTP/1.0 passes on a truncated response as a complete one.
@@ -201,7 +212,7 @@ impl ClusterClient {
         body: &Value,
     ) -> Result<Value> {
         let request = self.create_request(method, path_segments, "").header(CONTENT_TYPE, "application/json");
-        let (status, text) = self.send_request(request.body(body.to_string()), usize::MAX).await?;
+        let (status, text, _) = self.send_request(request.body(body.to_string()), usize::MAX).await?;
         ensure!(status.is_success(), describe_failure(status, &text));
         serde_json::from_str(&text).context("the cluster's response is invalid")
     }
@@ -215,10 +226,11 @@ impl ClusterClient {
         create_attempt: impl Fn() -> RequestBuilder,
         max_response_bytes: usize,
         parse_response: impl Fn(String) -> Result<T, FailedAttempt>,
-    ) -> Result<T> {
+    ) -> Result<(T, HeaderMap)> {
         let mut schedule = self.create_retry_schedule();
         loop {
-            match self.send_attempt(create_attempt(), max_response_bytes).await.and_then(&parse_response) {
+            let response = self.fetch_successful_response(create_attempt(), max_response_bytes).await;
+            match response.and_then(|(text, headers)| Ok((parse_response(text)?, headers))) {
                 Ok(response) => return Ok(response),
                 Err(attempt) => schedule.wait_for_retry(attempt).await?,
             }
@@ -231,9 +243,17 @@ impl ClusterClient {
         request: RequestBuilder,
         max_response_bytes: usize,
     ) -> Result<String, FailedAttempt> {
+        Ok(self.fetch_successful_response(request, max_response_bytes).await?.0)
+    }
+
+    async fn fetch_successful_response(
+        &self,
+        request: RequestBuilder,
+        max_response_bytes: usize,
+    ) -> Result<(String, HeaderMap), FailedAttempt> {
         match self.send_request(request, max_response_bytes).await {
-            Ok((status, text)) if status.is_success() => Ok(text),
-            Ok((status, text)) => {
+            Ok((status, text, headers)) if status.is_success() => Ok((text, headers)),
+            Ok((status, text, _)) => {
                 // A quota outlasts any retry timeout.
                 let is_temporary = matches!(status.as_u16(), 429 | 502 | 503 | 504)
                     && !text.contains(r#""type":"quota_exceeded_exception""#);
@@ -251,7 +271,7 @@ impl ClusterClient {
         &self,
         request: RequestBuilder,
         max_response_bytes: usize,
-    ) -> Result<(StatusCode, String)> {
+    ) -> Result<(StatusCode, String, HeaderMap)> {
         let describe_error = |error: reqwest::Error| {
             anyhow!(error.without_url())
                 .context(format!("cannot reach {}", self.url.origin().ascii_serialization()))
@@ -265,7 +285,7 @@ impl ClusterClient {
         }
         let text = String::from_utf8(body)
             .unwrap_or_else(|error| String::from_utf8_lossy(error.as_bytes()).into_owned());
-        Ok((response.status(), text))
+        Ok((response.status(), text, std::mem::take(response.headers_mut())))
     }
 }
 

@@ -4,6 +4,7 @@
 //! Invariant: a result is used only if the schemas of its own snapshot give the same plan, and an error of planning is
 //! returned only for schemas that this request has read.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,10 +13,11 @@ use dunlin_core::limits::MAX_SEARCH_DURATION;
 use dunlin_core::{
     Error, ErrorKind, HashSet, RequestLimits, Result, StepOptions, UsageCounters, format_error,
 };
-use dunlin_esql::{DEFAULT_LIMIT, EsqlRequest, Format, QueryPlan};
+use dunlin_esql::{EsqlRequest, Format, Misfits, QueryPlan};
 use dunlin_query::{HitContent, Query, SearchRequest, SearchResponse, TrackTotalHits};
 use dunlin_schema::IndexSchema;
 use dunlin_searcher::{SearchCall, SearchOptions, SearchTarget};
+use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
@@ -27,6 +29,8 @@ const SCHEMA_CACHE_BYTES: u64 = 16 << 20;
 const BYTES_PER_FIELD: usize = 128;
 /// A query fails if new fields change its plan this many times in a row.
 const MAX_PLAN_COUNT: usize = 8;
+/// Besides these, every byte beyond ASCII is percent-encoded in a `Warning` header.
+const ESCAPED_WARNING_BYTES: &AsciiSet = &CONTROLS.add(b'"').add(b'\\').add(b'%');
 
 type Schemas = Arc<[IndexSchema]>;
 /// The tenant and the index expression.
@@ -72,6 +76,14 @@ fn depends_on_plan(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::InvalidArgument | ErrorKind::Unsupported | ErrorKind::LimitExceeded)
 }
 
+enum SearchOutcome {
+    Reply(Box<Reply>),
+    /// The response does not determine the result.
+    NeedsNextSearch,
+    /// These columns of integers have fractions, so the query needs a plan that reads them as doubles.
+    HasFractions(Vec<String>),
+}
+
 struct QueryRun<'a> {
     request: &'a Request<'a>,
     query: Arc<EsqlRequest>,
@@ -109,14 +121,20 @@ impl QueryRun<'_> {
         self.request.run_sized_job(byte_count, run_metered_job).await
     }
 
-    async fn create_plan(&self, schemas: &Schemas) -> Result<Arc<QueryPlan>> {
-        let (query, schemas) = (self.query.clone(), schemas.clone());
+    async fn create_plan(
+        &self,
+        schemas: &Schemas,
+        fractional_fields: &BTreeSet<String>,
+    ) -> Result<Arc<QueryPlan>> {
+        let (query, schemas, fractional_fields) =
+            (self.query.clone(), schemas.clone(), fractional_fields.clone());
         let byte_count = if query.has_costly_planning() {
             usize::MAX
         } else {
             self.request.body.len() * QUERY_PARSING_WEIGHT + estimate_schema_bytes(&schemas)
         };
-        self.run_job(byte_count, move || QueryPlan::new(&query, &schemas).map(Arc::new)).await
+        self.run_job(byte_count, move || QueryPlan::new(&query, &schemas, &fractional_fields).map(Arc::new))
+            .await
     }
 
     async fn run_search(
@@ -152,13 +170,19 @@ impl QueryRun<'_> {
         Ok(list_distinct_schemas(&self.run_search(target, search, HitContent::Metadata).await?))
     }
 
-    /// `None` if `response`, that of the search `index` of `plan`, does not determine the result.
+    async fn count_misfits(&self, target: &SearchTarget, plan: &QueryPlan) -> Result<Misfits> {
+        let Some(search) = &plan.misfit_search else { return Ok(Misfits::default()) };
+        Ok(search.read_misfits(&self.run_search(target, search.request.clone(), HitContent::Metadata).await?))
+    }
+
+    /// `response` is that of the search `index` of `plan`.
     async fn create_reply(
         &self,
         plan: Arc<QueryPlan>,
         index: usize,
         response: SearchResponse,
-    ) -> Result<Option<Reply>> {
+        mut misfits: Misfits,
+    ) -> Result<SearchOutcome> {
         let byte_count = measure_message(&response.result)?
             + response.rows.iter().map(|row| row.source.len()).sum::<usize>();
         let memory = self.request.reserve_memory(2 * byte_count)?;
@@ -169,22 +193,30 @@ impl QueryRun<'_> {
         };
         let (format, took_milliseconds) = (self.format, self.request.get_elapsed_milliseconds());
         let write_body = move || {
-            let Some(table) = plan.searches[index].compute_table(response)? else { return Ok(None) };
-            let is_limited = plan.has_default_limit && table.row_count == DEFAULT_LIMIT as usize;
-            Ok(Some((dunlin_esql::write_table(&plan, &table, format, took_milliseconds)?, is_limited)))
+            let table = plan.searches[index].compute_table(response, &mut misfits)?;
+            let fractional_fields = Vec::from_iter(misfits.list_fractional_fields().cloned());
+            Ok(match table {
+                _ if !fractional_fields.is_empty() => Err(SearchOutcome::HasFractions(fractional_fields)),
+                None => Err(SearchOutcome::NeedsNextSearch),
+                Some(table) => {
+                    let body = dunlin_esql::write_table(&plan, &table, format, took_milliseconds)?;
+                    Ok((body, plan.list_warnings(&table, misfits)))
+                }
+            })
         };
-        let Some((body, is_limited)) = self.run_job(cost, write_body).await? else { return Ok(None) };
+        let (body, warnings) = match self.run_job(cost, write_body).await? {
+            Ok(result) => result,
+            Err(outcome) => return Ok(outcome),
+        };
         let mut reply = match format {
             Format::Json { .. } => Reply::from_json_bytes(body),
             _ => Reply::from_bytes(format.get_content_type(), body),
         };
-        if is_limited {
-            reply = reply.with_header(
-                http::header::WARNING,
-                format!("299 Dunlin \"No limit defined, adding default limit of [{DEFAULT_LIMIT}]\""),
-            );
+        for warning in warnings {
+            let text = utf8_percent_encode(&warning, ESCAPED_WARNING_BYTES);
+            reply = reply.with_header(http::header::WARNING, format!("299 Dunlin \"{text}\""));
         }
-        Ok(Some(reply.with_memory(memory)))
+        Ok(SearchOutcome::Reply(Box::new(reply.with_memory(memory))))
     }
 
     async fn query_indexes(&self, expression: &str) -> Result<Reply> {
@@ -192,7 +224,8 @@ impl QueryRun<'_> {
         let target = request.create_search_target(expression, request.parameters).await?;
         let key = (request.get_tenant(), expression.to_owned());
         let (mut schemas, mut are_schemas_current) = (cache.get(&key).unwrap_or_default(), false);
-        let mut plan = self.create_plan(&schemas).await;
+        let mut fractional_fields = BTreeSet::new();
+        let mut plan = self.create_plan(&schemas, &fractional_fields).await;
         let (mut index, mut plan_count) = (0, 1);
         while plan_count <= MAX_PLAN_COUNT {
             let search = plan.as_ref().map_err(Error::clone).and_then(|plan| {
@@ -219,17 +252,26 @@ impl QueryRun<'_> {
             if current_schemas != schemas {
                 schemas = current_schemas;
                 cache.insert(key.clone(), schemas.clone());
-                let current_plan = self.create_plan(&schemas).await?;
+                let current_plan = self.create_plan(&schemas, &fractional_fields).await?;
                 if plan.as_ref().ok() != Some(&current_plan) || response.is_err() {
                     (plan, index, plan_count) = (Ok(current_plan), 0, plan_count + 1);
                     continue;
                 }
             }
-            let plan = plan.clone()?;
-            if (response.is_ok() || index + 1 == plan.searches.len())
-                && let Some(reply) = self.create_reply(plan, index, response?).await?
-            {
-                return Ok(reply);
+            let current_plan = plan.clone()?;
+            if response.is_ok() || index + 1 == current_plan.searches.len() {
+                let response = response?;
+                let misfits = Box::pin(self.count_misfits(&target, &current_plan)).await?;
+                match self.create_reply(current_plan, index, response, misfits).await? {
+                    SearchOutcome::Reply(reply) => return Ok(*reply),
+                    SearchOutcome::NeedsNextSearch => {}
+                    SearchOutcome::HasFractions(names) => {
+                        fractional_fields.extend(names);
+                        plan = Ok(self.create_plan(&schemas, &fractional_fields).await?);
+                        (index, plan_count) = (0, plan_count + 1);
+                        continue;
+                    }
+                }
             }
             index += 1;
         }
@@ -252,7 +294,9 @@ pub(crate) async fn serve_query(request: &Request<'_>) -> Result<Reply> {
     if let Some(expression) = run.query.get_index_expression() {
         return run.query_indexes(expression).await;
     }
-    let reply =
-        run.create_reply(run.create_plan(&Schemas::default()).await?, 0, SearchResponse::default()).await?;
-    reply.ok_or_else(|| format_error!(Internal, "a ROW query yields no table"))
+    let plan = run.create_plan(&Schemas::default(), &BTreeSet::new()).await?;
+    match run.create_reply(plan, 0, SearchResponse::default(), Misfits::default()).await? {
+        SearchOutcome::Reply(reply) => Ok(*reply),
+        _ => Err(format_error!(Internal, "a ROW query yields no table")),
+    }
 }

@@ -33,6 +33,17 @@ const DATE_PARTS: [(&str, DatePart); 9] = [
     ("second_of_minute", DatePart::SecondOfMinute),
     ("milli_of_second", DatePart::MillisecondOfSecond),
 ];
+/// The names of units that a time span lacks, or reads otherwise.
+const DATE_DIFF_ALIASES: [(&str, &[&str]); 8] = [
+    ("year", &["yy", "yyyy"]),
+    ("quarter", &["qq"]),
+    ("month", &["m", "mm"]),
+    ("week", &["wk", "ww"]),
+    ("day", &["dd", "dayofyear", "dy", "y", "weekday", "weekdays", "dw"]),
+    ("hour", &["hh"]),
+    ("minute", &["mi", "n"]),
+    ("second", &["ss"]),
+];
 pub(super) const SORT_ORDERS: [(&str, SortOrder); 2] =
     [("asc", SortOrder::Ascending), ("desc", SortOrder::Descending)];
 
@@ -166,12 +177,17 @@ impl Binder<'_> {
         }
         if let Some(target) = find_conversion_target(name) {
             check_count(1..=1)?;
-            let operand = match &arguments[0].kind {
+            let (operand, operand_type) = match &arguments[0].kind {
                 TermKind::Column(name) if self.stats.is_none() => {
-                    Expression::Column(self.resolve_column(name, arguments[0].position)?.slot)
+                    let column = self.resolve_column(name, arguments[0].position)?;
+                    let (slot, data_type) = self.find_conversion_input(&column)?;
+                    (Expression::Column(slot), data_type)
                 }
-                _ => self.bind_term(&arguments[0])?.0,
+                _ => self.bind_term(&arguments[0])?,
             };
+            if operand_type.is_string() && target.is_string() {
+                return Ok((operand, target));
+            }
             return Ok((create_call(Function::Convert(target), vec![operand])?, target));
         }
         let (function, expressions, result_type) = match name {
@@ -271,10 +287,10 @@ impl Binder<'_> {
                 let (months, nanoseconds) = match &*unit {
                     "nanosecond" | "nanoseconds" | "ns" => Some((0, 1)),
                     "microsecond" | "microseconds" | "mcs" => Some((0, 1_000)),
-                    // Unlike in a time span, `m` is a month.
-                    "m" | "mm" => Some((1, 0)),
                     unit => {
-                        TimeSpan::from_unit(1, unit).map(|span| (span.months, span.milliseconds * 1_000_000))
+                        let alias = DATE_DIFF_ALIASES.iter().find(|(_, aliases)| aliases.contains(&unit));
+                        let span = TimeSpan::from_unit(1, alias.map_or(unit, |alias| alias.0));
+                        span.map(|span| (span.months, span.milliseconds * 1_000_000))
                     }
                 }
                 .ok_or_else(|| {
@@ -418,14 +434,20 @@ impl Binder<'_> {
             members.extend(options);
         }
         if let Some(column) = column {
-            let field = if let Expression::Column(slot) = self.bind_term(column)?.0 {
-                self.query.fields.get(&slot)
-            } else {
-                None
+            // Each index reads the query by its own type.
+            let field = match &column.kind {
+                TermKind::Column(name) if self.stats.is_none() => {
+                    let slot = self.resolve_column(name, column.position)?.slot;
+                    self.query.fields.get(&slot)
+                }
+                _ => match self.bind_term(column)?.0 {
+                    Expression::Column(slot) => self.query.fields.get(&slot),
+                    _ => None,
+                },
             };
             let field = field
                 .ok_or_else(|| column.position.create_error("a full-text function takes a stored field"))?;
-            members = vec![(field.input.name.clone().into(), Json::Object(members))];
+            members = vec![(field.name.clone().into(), Json::Object(members))];
         }
         let query = Json::Object(vec![(query_type.to_ascii_lowercase().into(), Json::Object(members))]);
         self.bind_dsl_query(&query, position)

@@ -5,12 +5,15 @@ mod functions;
 mod stats;
 mod terms;
 
+use std::collections::BTreeSet;
+
 use dunlin_core::{HashMap, Result, Timestamp, check_step};
 use dunlin_query::table::*;
 use dunlin_query::{MAX_QUERY_AUTOMATON_BYTES, Query};
 use dunlin_schema::IndexSchema;
 
-pub(crate) use self::columns::{Column, ROW_METADATA, StoredField};
+pub(crate) use self::columns::{Column, ROW_METADATA, list_descriptions};
+use self::columns::{StoredScope, needs_all_columns};
 use crate::EsqlRequest;
 use crate::pushdown::FilterTranslator;
 use crate::syntax::*;
@@ -21,22 +24,30 @@ const MAX_KEY_COUNT: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct BoundQuery {
-    pub fields: HashMap<Slot, StoredField>,
+    pub fields: HashMap<Slot, InputField>,
     /// They run before `stages`.
     pub filters: Vec<Query>,
     pub stages: Vec<Stage>,
     /// Parallel to `stages`.
     pub positions: Vec<Position>,
     pub columns: Vec<Column>,
+    /// `columns` were selected from all stored fields, and not only by name.
+    pub has_pattern_columns: bool,
 }
 
 struct Binder<'a> {
     schemas: &'a [IndexSchema],
     now: Timestamp,
     query: BoundQuery,
-    /// The stored fields that are in scope besides `query.columns`, unless those have their names. They are listed only
-    /// for a command that needs all columns.
-    unlisted_fields: Option<HashMap<String, Column>>,
+    /// Fields that are read as doubles, although their stored kinds have no fractions.
+    fractional_fields: &'a BTreeSet<String>,
+    /// A column of `query` hides the stored field of its name.
+    scope: StoredScope,
+    stored_columns: HashMap<String, Column>,
+    /// The names and patterns that `DROP` and `RENAME` have removed from the scope.
+    removed_names: Vec<Name>,
+    /// Whether the commands after the current one depend on columns that they do not name.
+    needs_all_columns: bool,
     /// The placeholder columns of the full-text functions in the current command.
     text_queries: HashMap<Slot, (Query, Position)>,
     /// Set while the aggregates of `STATS` are bound.
@@ -47,12 +58,24 @@ struct Binder<'a> {
     position: Position,
 }
 
-pub(crate) fn bind_query(request: &EsqlRequest, schemas: &[IndexSchema]) -> Result<BoundQuery> {
+pub(crate) fn bind_query(
+    request: &EsqlRequest,
+    schemas: &[IndexSchema],
+    fractional_fields: &BTreeSet<String>,
+) -> Result<BoundQuery> {
     let mut binder = Binder {
         schemas,
         now: request.now,
-        query: BoundQuery { filters: Vec::from_iter(request.filter.clone()), ..BoundQuery::default() },
-        unlisted_fields: request.statement.source.as_ref().map(|_| HashMap::default()),
+        query: BoundQuery {
+            filters: Vec::from_iter(request.filter.clone()),
+            has_pattern_columns: true,
+            ..BoundQuery::default()
+        },
+        fractional_fields,
+        scope: if request.statement.source.is_some() { StoredScope::Unlisted } else { StoredScope::Closed },
+        stored_columns: HashMap::default(),
+        removed_names: Vec::new(),
+        needs_all_columns: true,
         text_queries: HashMap::default(),
         stats: None,
         slot_count: 0,
@@ -63,8 +86,9 @@ pub(crate) fn bind_query(request: &EsqlRequest, schemas: &[IndexSchema]) -> Resu
         binder.add_stage(Stage::Limit(1))?;
     }
     request.statement.metadata.iter().try_for_each(|name| binder.add_metadata_column(name))?;
-    for (command, position) in &request.statement.commands {
-        binder.position = *position;
+    let commands = &request.statement.commands;
+    for (index, (command, position)) in commands.iter().enumerate() {
+        (binder.position, binder.needs_all_columns) = (*position, needs_all_columns(&commands[index + 1..]));
         binder.bind_command(command)?;
         if let Some((_, position)) = binder.text_queries.values().next() {
             return Err(position.create_error("a full-text function is supported only in WHERE before STATS and LIMIT, combined by AND, OR and NOT with conditions on stored fields"));
@@ -169,14 +193,14 @@ impl Binder<'_> {
                 self.add_stage(Stage::Extract { input, pattern, outputs })
             }
             Command::Expand(name) => {
-                self.list_stored_columns()?;
-                let (input, output) =
-                    (self.resolve_column(&name.text, name.position)?.slot, self.allocate_slot());
-                self.query
-                    .columns
-                    .iter_mut()
-                    .filter(|column| column.name == name.text)
-                    .for_each(|column| column.slot = output);
+                self.fix_column_order()?;
+                let (column, output) =
+                    (self.resolve_column(&name.text, name.position)?, self.allocate_slot());
+                let (input, expanded) = (column.slot, Column::new(&name.text, column.data_type, output));
+                match self.query.columns.iter_mut().find(|column| column.name == name.text) {
+                    Some(column) => *column = expanded,
+                    None => self.query.columns.push(expanded),
+                }
                 self.add_stage(Stage::Expand { input, output })
             }
         }

@@ -74,7 +74,8 @@ impl Binder<'_> {
             self.add_stage(Stage::JoinAggregates(grouping))?;
         } else {
             self.add_stage(Stage::Aggregate(grouping))?;
-            (self.query.columns, self.unlisted_fields) = (Vec::new(), None);
+            (self.query.columns, self.query.has_pattern_columns) = (Vec::new(), false);
+            self.scope = super::StoredScope::Closed;
         }
         for (assignment, (expression, data_type)) in assignments.iter().zip(results) {
             let slot = self.store_expression(expression)?;
@@ -91,7 +92,7 @@ impl Binder<'_> {
             key == term || matches!(&term.kind, TermKind::Column(name) if *name == column.name)
         };
         if let Some((_, column)) = scope.keys.iter().rfind(is_key) {
-            return Ok(column.data_type.map(|data_type| (Expression::Column(column.slot), data_type)));
+            return Ok(Some((Expression::Column(column.slot), column.data_type)));
         }
         match &term.kind {
             TermKind::Column(name) => Err(term

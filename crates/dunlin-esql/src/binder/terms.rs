@@ -21,7 +21,7 @@ fn get_literal_type(value: &Value) -> DataType {
     match value {
         Value::Boolean(_) => DataType::Boolean,
         Value::Integer(integer) if i32::try_from(*integer).is_ok() => DataType::Integer,
-        Value::Integer(_) => DataType::Long,
+        Value::Integer(_) | Value::Unsigned(_) => DataType::Long,
         Value::Float(_) => DataType::Double,
         _ => DataType::Keyword,
     }
@@ -165,20 +165,17 @@ impl Binder<'_> {
                     .ok_or_else(|| position.create_error("the elements of a list must have one type"))?;
                 return Ok((
                     Expression::Constant(
-                        cell.get_values()
-                            .iter()
-                            .filter_map(|value| convert_value(value, data_type))
-                            .collect(),
+                        cell.get_values().iter().map(|value| data_type.coerce_value(value.clone())).collect(),
                     ),
                     data_type,
                 ));
             }
             TermKind::Column(name) => {
                 let column = self.resolve_column(name, position)?;
-                let create_error = || {
-                    position.create_error(format_args!("column [{name}] has no single supported type in these indexes; convert it, as in [{name}::keyword]"))
-                };
-                return Ok((Expression::Column(column.slot), column.data_type.ok_or_else(create_error)?));
+                if column.data_type == DataType::Mixed {
+                    return Err(position.create_error(format_args!("column [{name}] has no single supported type in these indexes; convert it, as in [{name}::keyword]")));
+                }
+                return Ok((Expression::Column(column.slot), column.data_type));
             }
             TermKind::Span(_) => {
                 return Err(position.create_error(

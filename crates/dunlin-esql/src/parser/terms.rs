@@ -190,6 +190,9 @@ impl Parser<'_> {
         };
         let text = self.take_token((0..bytes.len()).take_while(is_number_byte).count());
         let Ok(integer) = text.parse() else {
+            if let Ok(integer) = text.parse() {
+                return Ok(TermKind::Literal(Value::Unsigned(integer).into()));
+            }
             let float = text.parse().ok().filter(|float: &f64| float.is_finite());
             return Ok(TermKind::Literal(
                 Value::Float(float.ok_or_else(|| start.create_mismatch("a finite number"))?).into(),

@@ -1,16 +1,17 @@
 //! Reads a row group into a batch, for a computed filter or a table aggregation.
 
 use dunlin_core::{HashSet, Result, SegmentId, check_step};
-use dunlin_segment::{Bitmap, ColumnInfo, NumberColumn, Shortcut, ValueType};
+use dunlin_segment::{Bitmap, ColumnInfo, NumberColumn, Shortcut, ValueOrder, ValueType};
 
 use super::extraction::{extract_columns, find_plain_strings};
 use super::group::{GroupReader, StoredColumn, ValueColumn};
 use super::row_classes::RowClassifier;
 use super::rows::Rows;
 use super::state::CollectContext;
-use crate::plan::field::{Source, ValueField};
+use crate::plan::field::Source;
 use crate::plan::table::ScanPlan;
 use crate::table::batch::{Batch, Codes, Column};
+use crate::table::field::ValueReader;
 use crate::table::partial::PartialTable;
 use crate::table::{
     Cell, ComputedFilter, DataType, Expression, Pattern, Scan, Slot, Stage, TableAggregation, TableOutput,
@@ -25,25 +26,48 @@ const MAX_UNBATCHED_COLUMN_COUNT: usize = 32;
 /// The stored columns of each field of a scan.
 type FieldColumns<'a> = Vec<Vec<ValueColumn<'a>>>;
 
-fn open_fields<'a, 'b: 'a>(
+/// For each field whose first path has columns of several types, if the scan reads the order of their values: that order,
+/// and the number of the field's columns that are at this path.
+type FieldOrders<'a> = Vec<Option<(ValueOrder<'a>, usize)>>;
+
+fn open_fields<'a, 'b: 'a, Request>(
     reader: &mut GroupReader<'b>,
-    fields: &'a [ValueField],
-) -> Result<FieldColumns<'a>> {
-    let open_field = |field| {
-        let mut columns = Vec::new();
-        reader.read_field(field, &mut columns).map(|()| columns)
-    };
-    fields.iter().map(open_field).collect()
+    plan: &'a ScanPlan<Request>,
+) -> Result<(FieldColumns<'a>, FieldOrders<'a>)> {
+    let (mut field_columns, mut orders) = (Vec::new(), Vec::new());
+    for field in &plan.fields {
+        let (mut columns, mut order) = (Vec::new(), None);
+        reader.read_field(field, &mut columns)?;
+        if let Some((source @ Source::Columns(path), _)) =
+            field.parts.first().filter(|_| plan.reads_value_order)
+        {
+            let parts = field.parts.iter().filter(|part| part.0 == *source);
+            let column_count = parts.map(|part| reader.find_columns(path, &part.1).count()).sum::<usize>();
+            if column_count > 1 {
+                order = reader
+                    .record_read(reader.group.read_value_order(path))?
+                    .map(|order| (order, column_count));
+            }
+        }
+        field_columns.push(columns);
+        orders.push(order);
+    }
+    Ok((field_columns, orders))
 }
 
-fn read_column(stored: &[ValueColumn], data_type: DataType, rows: &[u32]) -> Result<Column> {
+fn read_column(
+    stored: &[ValueColumn],
+    order: Option<&(ValueOrder, usize)>,
+    reader: ValueReader,
+    rows: &[u32],
+) -> Result<Column> {
     let mut buffer = Vec::new();
     let mut read_value = |column: &ValueColumn, code| {
         let mut value = Value::Missing;
         if code < column.code_count {
             column.read_value(code, &mut buffer, &mut value);
         }
-        data_type.coerce_value(value)
+        reader.read_value(value)
     };
     let mut cells = Vec::new();
     let mut append_cell = |cell: Cell| check_step(cell.estimate_work()).map(|()| cells.push(cell));
@@ -59,10 +83,26 @@ fn read_column(stored: &[ValueColumn], data_type: DataType, rows: &[u32]) -> Res
             codes.into_iter().try_for_each(|code| append_cell(read_value(column, code).into()))?;
         }
         _ => {
-            let mut values = Vec::new();
+            let (mut values, mut codes) = (Vec::new(), vec![Vec::new(); stored.len()]);
             for row in rows.chunks(1) {
-                for column in stored {
-                    column.visit_codes(Rows::List(row), |_, code| values.push(read_value(column, code)));
+                for (column, codes) in stored.iter().zip(&mut codes) {
+                    column.visit_codes(Rows::List(row), |_, code| codes.push(code));
+                    codes.reverse();
+                }
+                if let Some((order, column_count)) = order
+                    && codes.iter().filter(|codes| !codes.is_empty()).count() > 1
+                {
+                    for value_type in order.list_value_types(row[0]) {
+                        let columns = stored.iter().zip(&mut codes).take(*column_count);
+                        for (column, codes) in
+                            columns.filter(|(column, _)| column.get_value_type() == value_type)
+                        {
+                            values.extend(codes.pop().map(|code| read_value(column, code)));
+                        }
+                    }
+                }
+                for (column, codes) in stored.iter().zip(&mut codes) {
+                    values.extend(codes.drain(..).rev().map(|code| read_value(column, code)));
                 }
                 append_cell(values.drain(..).collect())?;
             }
@@ -106,14 +146,14 @@ fn list_stored_extractions<'a>(scan: &'a Scan, columns: &'a FieldColumns) -> Vec
 /// `output_slots` are read after those.
 fn visit_batches(
     (scan, output_slots): (&Scan, &[Slot]),
-    columns: &FieldColumns,
+    (columns, orders, readers): (&FieldColumns, &FieldOrders, &[ValueReader]),
     rows: Rows,
     mut visit: impl FnMut(&[u32], Batch, &[&Stage]) -> Result<()>,
 ) -> Result<()> {
     let extractions = list_stored_extractions(scan, columns);
     let mut stages = Vec::from_iter(&scan.stages);
     extractions.iter().rev().for_each(|extraction| _ = stages.remove(extraction.stage_index));
-    let mut fields = Vec::from_iter(scan.fields.iter().zip(columns));
+    let mut fields = Vec::from_iter(scan.fields.iter().zip(columns.iter().zip(orders).zip(readers)));
     if !extractions.is_empty() {
         let slots = HashSet::from_iter(
             stages.iter().flat_map(|stage| stage.list_inputs()).chain(output_slots.iter().copied()),
@@ -127,9 +167,9 @@ fn visit_batches(
         rows.list_rows(&mut Vec::new()).chunks(if has_many_codes { BATCH_ROW_COUNT } else { usize::MAX })
     {
         let mut batch = Batch::new(rows.len());
-        for (field, stored) in &fields {
+        for (field, ((stored, order), reader)) in &fields {
             check_step(rows.len())?;
-            batch.set_column(field.slot, read_column(stored, field.data_type, rows)?);
+            batch.set_column(field.slot, read_column(stored, order.as_ref(), **reader, rows)?);
         }
         for StoredExtraction { pattern, column, outputs, .. } in &extractions {
             let indexes = Vec::from_iter((0..outputs.len()).filter(|&index| outputs[index].is_some()));
@@ -190,7 +230,7 @@ impl GroupReader<'_> {
         candidates: &Bitmap,
     ) -> Result<Bitmap> {
         let (ComputedFilter { scan, regular_outcome }, old_miss_count) = (&plan.request, self.miss_count);
-        let columns = open_fields(self, &plan.fields)?;
+        let (columns, orders) = open_fields(self, plan)?;
         let are_regular =
             scan.fields.iter().zip(&columns).all(|(field, stored)| is_regular(stored, field.data_type));
         let mut matches = Bitmap::new_empty(candidates.len());
@@ -203,7 +243,7 @@ impl GroupReader<'_> {
             None => {}
         }
         let rows = Rows::Masked { bitmap: candidates, start: 0, end: candidates.len() };
-        visit_batches((scan, &[]), &columns, rows, |rows, mut batch, stages| {
+        visit_batches((scan, &[]), (&columns, &orders, &plan.readers), rows, |rows, mut batch, stages| {
             batch.track_origins();
             batch.run_stages(stages.iter().copied())?;
             batch.list_origins().iter().for_each(|&index| matches.insert(rows[index as usize]));
@@ -219,6 +259,7 @@ pub(crate) struct TableCollector<'a> {
     segment: SegmentId,
     first_row: u32,
     columns: FieldColumns<'a>,
+    orders: FieldOrders<'a>,
     /// For [`TableOutput::TopRows`], the timestamps and the sequence numbers.
     hit_columns: Option<(NumberColumn<'a>, NumberColumn<'a>)>,
     classifier: Option<RowClassifier<'a>>,
@@ -232,6 +273,7 @@ impl<'a> TableCollector<'a> {
             segment,
             first_row: 0,
             columns: Vec::new(),
+            orders: Vec::new(),
             hit_columns: None,
             classifier: plan.find_row_equivalence().map(RowClassifier::new),
             result: PartialTable::default(),
@@ -240,8 +282,8 @@ impl<'a> TableCollector<'a> {
 
     pub fn load_group(&mut self, reader: &mut GroupReader<'a>) -> Result<()> {
         self.classifier.take_if(|_| reader.scans_rows);
-        (self.first_row, self.columns) =
-            (reader.group.get_first_row(), open_fields(reader, &self.plan.fields)?);
+        (self.first_row, (self.columns, self.orders)) =
+            (reader.group.get_first_row(), open_fields(reader, self.plan)?);
         if matches!(self.plan.request.output, TableOutput::TopRows { .. }) {
             self.hit_columns = reader.read_timestamps()?.zip(reader.read_sequences()?);
         }
@@ -266,7 +308,8 @@ impl<'a> TableCollector<'a> {
             TableOutput::Groups { grouping, .. } => Vec::from_iter(grouping.list_inputs()),
             TableOutput::TopRows { sort, .. } => sort.iter().map(|key| key.slot).collect(),
         };
-        visit_batches((&table.scan, &output_slots), &self.columns, rows, |rows, mut batch, stages| {
+        let fields = (&self.columns, &self.orders, &self.plan.readers[..]);
+        visit_batches((&table.scan, &output_slots), fields, rows, |rows, mut batch, stages| {
             batch_end += rows.len();
             if let Some(representatives) = &representatives {
                 batch.set_weights(&representatives.weights[batch_end - rows.len()..batch_end]);

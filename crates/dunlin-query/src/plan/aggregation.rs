@@ -533,7 +533,7 @@ impl Compiler<'_> {
                 compile_metric(source, MetricKind::Stats { needs_squares: false })?
             }
             AggregationKind::Cardinality(source) => compile_metric(source, MetricKind::Distinct)?,
-            AggregationKind::Table(table) => Operation::Table(self.compile_scan(&**table, &table.scan)?),
+            AggregationKind::Table(table) => Operation::Table(self.compile_table(table)?),
             AggregationKind::PercentileRanks { source, values } => {
                 compile_metric(source, MetricKind::Ranks { thresholds: sort_thresholds(values) })?
             }

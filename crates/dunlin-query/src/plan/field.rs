@@ -302,7 +302,7 @@ impl<'a> FieldResolver<'a> {
     }
 
     /// The conversion of the undeclared `path`, which has `options`.
-    fn resolve_undeclared_values(
+    pub fn resolve_undeclared_values(
         &mut self,
         path: &str,
         options: ValueOptions,

@@ -16,6 +16,7 @@ mod probes;
 mod query;
 mod ranking;
 pub(crate) mod table;
+mod table_filter;
 pub(crate) mod tokenless;
 
 use std::borrow::Cow;

@@ -47,6 +47,10 @@ pub(crate) fn extract_time_range(query: &mut Query, resolver: &mut FieldResolver
             *query = Query::Boost { query: Box::new(Query::MatchAll), boost: fields[0].boost };
             ValueRanges::new(vec![range]).list_time_ranges().fold(TimeRange::ALL, TimeRange::intersect)
         }
+        Query::Computed(filter) => {
+            let range = super::table_filter::find_time_range(filter, resolver);
+            range.inspect(|_| *query = Query::MatchAll).unwrap_or(TimeRange::ALL)
+        }
         _ => TimeRange::ALL,
     }
 }
@@ -70,7 +74,7 @@ impl Compiler<'_> {
                 Node::DisMax { nodes: self.compile_queries(queries)?, tie_breaker: *tie_breaker }
             }
             Query::Ids(ids) => self.compile_ids(ids.clone()),
-            Query::Computed(filter) => Node::Computed(self.compile_scan(&**filter, &filter.scan)?),
+            Query::Computed(filter) => self.compile_computed_filter(filter)?,
             Query::Slice { index, count } => Node::Slice { index: *index, count: *count },
             Query::Field(query) => self.compile_field_query(query)?,
             Query::Bool(BoolQuery { must, filter, should, must_not, minimum_should_match }) => {
@@ -82,7 +86,7 @@ impl Compiler<'_> {
                     minimum_should_match.as_ref().map_or(0, |minimum| minimum.count_required(should.len()));
                 BoolNode {
                     must: self.compile_queries(must)?,
-                    filter: self.compile_queries(filter)?,
+                    filter: self.compile_filters(filter)?,
                     should: self.compile_queries(should)?,
                     must_not: self.compile_queries(must_not)?,
                     min_should_count: minimum.max(needs_should.into()),

@@ -82,7 +82,7 @@ impl SearchRequest {
 
     /// Visits the names of the fields that the request sorts, collapses or aggregates.
     pub(crate) fn visit_value_fields(&self, visit: &mut dyn FnMut(&str)) {
-        self.visit_queries(&mut |query| query.visit_computed_fields(visit));
+        self.visit_queries(&mut |query| query.visit_computed_fields(&mut |field| visit(&field.name)));
         let (mut names, mut sort_fields) = (Vec::from_iter(&self.collapse_field), Vec::from_iter(&self.sort));
         visit_aggregations(&self.aggregations, &mut |kind| match kind {
             AggregationKind::Terms(terms) => {

@@ -76,7 +76,7 @@ pub enum Query {
     Field(FieldQuery),
     /// A query string whose operators depend on the mapping.
     Clauses(ClauseList),
-    /// Tests each candidate row, so it belongs after the other filters. Its score is 1.
+    /// Tests each candidate row. Its score is 1.
     Computed(Box<crate::table::ComputedFilter>),
 }
 
@@ -304,10 +304,10 @@ impl Query {
         }
     }
 
-    /// Calls `visit` with the name of each field that its computed filters read.
-    pub(crate) fn visit_computed_fields(&self, visit: &mut dyn FnMut(&str)) {
+    /// Calls `visit` with each field that its computed filters read.
+    pub fn visit_computed_fields(&self, visit: &mut dyn FnMut(&crate::table::InputField)) {
         match self {
-            Self::Computed(filter) => filter.scan.fields.iter().for_each(|field| visit(&field.name)),
+            Self::Computed(filter) => filter.scan.fields.iter().for_each(visit),
             Self::ConstantScore(query) | Self::Boost { query, .. } => query.visit_computed_fields(visit),
             Self::DisMax { queries, .. } => {
                 queries.iter().for_each(|query| query.visit_computed_fields(visit))

@@ -33,7 +33,7 @@ fn weigh_query(query: &Query) -> usize {
         Query::Clauses(list) => list.iterate_queries().map(weigh_query).sum(),
         Query::DisMax { queries, .. } => queries.iter().map(weigh_query).sum(),
         Query::ConstantScore(query) | Query::Boost { query, .. } => weigh_query(query),
-        Query::Computed(filter) if filter.regular_outcome.is_none() => weigh_scan(&filter.scan),
+        Query::Computed(filter) => weigh_scan(&filter.scan),
         Query::Ids(ids) => 1 + ids.len() / ITEMS_PER_CLAUSE,
         Query::Field(query) => query.fields.len() * weigh_predicate(&query.predicate),
         _ => 1,
@@ -43,7 +43,12 @@ fn weigh_query(query: &Query) -> usize {
 fn weigh_scan(scan: &crate::table::Scan) -> usize {
     let mut weight = scan.stages.len() + PATTERN_WEIGHT * scan.list_patterns().len();
     for expression in scan.stages.iter().filter_map(|stage| stage.get_expression()) {
-        expression.visit_nodes(&mut |_| weight += 1);
+        expression.visit_nodes(&mut |node| {
+            weight += match node {
+                crate::table::Expression::Call(crate::table::Function::In(values), _) => values.len(),
+                _ => 1,
+            }
+        });
     }
     weight
 }

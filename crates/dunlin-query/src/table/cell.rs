@@ -13,7 +13,7 @@ static MILLISECOND_FORMAT: LazyLock<DateFormat> = LazyLock::new(DateFormat::defa
 static NANOSECOND_FORMAT: LazyLock<DateFormat> =
     LazyLock::new(|| DateFormat::parse("strict_date_optional_time_nanos").unwrap_or_default());
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DataType {
     Null,
     Boolean,
@@ -25,12 +25,25 @@ pub enum DataType {
     Date,
     DateNanos,
     Ip,
+    /// Each value has the type of its field in its own index, or its JSON type if it does not fit that.
+    Mixed,
 }
 
 impl DataType {
     pub fn get_name(self) -> &'static str {
-        ["null", "boolean", "integer", "long", "double", "keyword", "text", "date", "date_nanos", "ip"]
-            [self as usize]
+        [
+            "null",
+            "boolean",
+            "integer",
+            "long",
+            "double",
+            "keyword",
+            "text",
+            "date",
+            "date_nanos",
+            "ip",
+            "unsupported",
+        ][self as usize]
     }
 
     pub fn is_number(self) -> bool {
@@ -168,7 +181,7 @@ pub(super) fn create_float(float: f64) -> Option<Value> {
 /// An explicit conversion. A fraction is rounded to the nearest integer.
 pub fn convert_value(value: &Value, target: DataType) -> Option<Value> {
     match (target, value) {
-        (DataType::Null, _) | (_, Value::Missing) => None,
+        (DataType::Null | DataType::Mixed, _) | (_, Value::Missing) => None,
         (DataType::Keyword | DataType::Text, _) => Some(Value::String(format_value(value).into_owned())),
         (DataType::Boolean, Value::String(text)) => Some(Value::Boolean(text.eq_ignore_ascii_case("true"))),
         (DataType::Boolean, _) => Some(Value::Boolean(value.to_f64()? != 0.0)),

@@ -4,7 +4,8 @@ use dunlin_core::{Timestamp, find_millisecond_end, find_millisecond_start};
 use dunlin_date::Interval;
 
 use super::{
-    AggregateFunction, Cell, Expression, Function, InputField, Slot, Stage, TableAggregation, TableOutput,
+    AggregateFunction, Cell, DataType, Expression, Function, InputField, Slot, Stage, TableAggregation,
+    TableOutput,
 };
 use crate::{SortOrder, Value};
 
@@ -90,6 +91,11 @@ impl<'a> RowEquivalence<'a> {
         };
         match (function, operands) {
             (Function::Categorize, [Column(slot)]) => self.add_slot(*slot, SharedPart::Category)?,
+            (Function::Categorize, [Call(Function::Convert(DataType::Keyword), operands)])
+                if let [Column(slot)] = operands[..] =>
+            {
+                self.add_slot(slot, SharedPart::Category)?
+            }
             (Function::DateTruncate(interval), [Column(slot)]) if Some(*slot) == self.time_slot => {
                 self.intervals.push(*interval)
             }

@@ -1,99 +1,45 @@
-//! How a stored field becomes a column: its type, and the reading of its values from segments and from sources.
+//! How the stored values of a field become those of a column, from segments and from sources.
 
-use dunlin_core::{Result, Timestamp};
-use dunlin_schema::{FieldResolution, FieldType, IndexSchema, JsonTypes, KEYWORD_SUFFIX, TypeOrigin};
+use dunlin_core::Timestamp;
+use dunlin_schema::IndexSchema;
 use dunlin_segment::Number;
 
+use super::description::{create_resolver, resolve_field};
 use super::{Cell, DataType, InputField, convert_value};
+use crate::Value;
 use crate::conversion::Conversion;
-use crate::plan::field::{FieldClass, FieldResolver, Source, Usage, ValueField};
-use crate::{BoundSchema, Value};
+use crate::plan::field::Source;
 
-/// How a query clause compares whole values as an expression does.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Comparison {
-    /// The clause names the field's `.keyword`.
-    pub uses_keyword_suffix: bool,
-    /// The clause misses strings that are longer, although the column has them.
-    pub max_length: Option<u32>,
+/// Turns the values that one index has in a field into those of its column.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ValueReader {
+    data_type: DataType,
+    /// The type of the field in this index.
+    own_type: Option<DataType>,
+    reads_misfits: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct ColumnDescription {
-    /// `None` if the values cannot be read, or have no stored type.
-    pub data_type: Option<DataType>,
-    /// A sort or a `terms` aggregation may yield values that the column lacks, because they do not fit its type.
-    pub may_have_other_types: bool,
-    pub comparison: Option<Comparison>,
-}
+impl ValueReader {
+    pub fn new(field: &InputField, own_type: Option<DataType>) -> Self {
+        Self { data_type: field.data_type, own_type, reads_misfits: field.reads_misfits }
+    }
 
-fn create_resolver(schema: &IndexSchema) -> FieldResolver<'_> {
-    FieldResolver::new(BoundSchema { mapping: &schema.mapping, kinds: Some(&schema.kinds) })
-}
-
-/// `None` if the index lacks the field `name`.
-pub fn describe_column(schema: &IndexSchema, name: &str) -> Option<ColumnDescription> {
-    let mut resolver = create_resolver(schema);
-    let has_parent = || {
-        name.strip_suffix(KEYWORD_SUFFIX).is_some_and(|path| schema.resolve_path(path).into_typed().is_some())
-    };
-    let unsupported = ColumnDescription { data_type: None, may_have_other_types: true, comparison: None };
-    let (field_type, is_inferred, is_indexed) = match schema.resolve_path(name) {
-        FieldResolution::Typed(field) => {
-            (field.mapping.field_type, field.origin == TypeOrigin::Inferred, field.mapping.is_indexed)
+    #[inline]
+    pub fn read_value(self, value: Value) -> Value {
+        if self.reads_misfits {
+            return if self.data_type.coerce_value(value.clone()).is_missing() {
+                value
+            } else {
+                Value::Missing
+            };
         }
-        _ if has_parent() => (FieldType::Keyword, false, true),
-        FieldResolution::Untyped => return Some(unsupported),
-        FieldResolution::Absent | FieldResolution::Excluded(_) => return None,
-    };
-    let Ok(values) = resolver.resolve_values(name, Usage::Keys) else { return Some(unsupported) };
-    let data_type = match field_type {
-        FieldType::Text => DataType::Text,
-        FieldType::Keyword => DataType::Keyword,
-        FieldType::Long => DataType::Long,
-        FieldType::Double | FieldType::Float | FieldType::HalfFloat | FieldType::ScaledFloat { .. } => {
-            DataType::Double
+        match (self.data_type, self.own_type) {
+            (DataType::Mixed, Some(own_type)) => match own_type.coerce_value(value.clone()) {
+                Value::Missing => value,
+                coerced => coerced,
+            },
+            _ => self.data_type.coerce_value(value),
         }
-        FieldType::Date => DataType::Date,
-        FieldType::DateNanos => DataType::DateNanos,
-        FieldType::Ip => DataType::Ip,
-        FieldType::Boolean => DataType::Boolean,
-    };
-    let comparison = match field_type {
-        _ if !is_indexed => None,
-        // A clause rounds its literal to the field's precision.
-        FieldType::Float | FieldType::HalfFloat | FieldType::ScaledFloat { .. } => None,
-        FieldType::Text | FieldType::Keyword if is_inferred || field_type == FieldType::Text => {
-            match resolver.resolve_name(&format!("{name}{KEYWORD_SUFFIX}")).as_deref() {
-                Ok([(source, FieldClass::Typed(Conversion::Keyword { ignore_above })), ..])
-                    if values.parts[0] == (source.clone(), Conversion::Keyword { ignore_above: None }) =>
-                {
-                    Some(Comparison { uses_keyword_suffix: true, max_length: *ignore_above })
-                }
-                _ => (field_type == FieldType::Keyword)
-                    .then_some(Comparison { uses_keyword_suffix: false, max_length: None }),
-            }
-        }
-        _ => Some(Comparison { uses_keyword_suffix: false, max_length: None }),
-    };
-    let has_only_numbers = data_type.is_number()
-        && schema.kinds.find_kind(name).is_some_and(|kind| {
-            !kind.json_types.contains(JsonTypes::STRING) && !kind.json_types.contains(JsonTypes::BOOLEAN)
-        });
-    Some(ColumnDescription {
-        data_type: Some(data_type),
-        may_have_other_types: is_inferred && !data_type.is_string() && !has_only_numbers,
-        comparison,
-    })
-}
-
-impl InputField {
-    pub(crate) fn resolve_values(&self, resolver: &mut FieldResolver) -> Result<ValueField> {
-        let has_nanoseconds = Some(self.data_type == DataType::DateNanos);
-        resolver.resolve_values(
-            &self.name,
-            if self.data_type.is_date() { Usage::Sort { has_nanoseconds } } else { Usage::Keys },
-        )
     }
 }
 
@@ -102,7 +48,8 @@ impl DataType {
     #[inline]
     pub fn coerce_value(self, value: Value) -> Value {
         match (self, &value) {
-            (Self::Keyword | Self::Text, Value::String(_))
+            (Self::Mixed, _)
+            | (Self::Keyword | Self::Text, Value::String(_))
             | (Self::Long | Self::Integer, Value::Integer(_) | Value::Unsigned(_))
             | (Self::Double, Value::Float(_))
             | (Self::Boolean, Value::Boolean(_))
@@ -127,20 +74,29 @@ pub struct SourceValue<'a> {
     pub is_string: bool,
 }
 
+/// The stored values of a field that are null in its column.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct MisfitCounts {
+    pub value_count: u64,
+    /// Those of them that a column of doubles would have.
+    pub fraction_count: u64,
+}
+
 /// Reads a field from fetched documents, with the result that its stored columns give.
 pub struct SourceReader {
-    values: ValueField,
-    data_type: DataType,
+    parts: Vec<(Source, Conversion)>,
+    reader: ValueReader,
 }
 
 impl SourceReader {
-    pub fn new(schema: &IndexSchema, field: &InputField) -> Result<Self> {
-        Ok(Self { values: field.resolve_values(&mut create_resolver(schema))?, data_type: field.data_type })
+    pub fn new(schema: &IndexSchema, field: &InputField) -> Self {
+        let stored = resolve_field(&mut create_resolver(schema), &field.name, field.data_type);
+        Self { parts: stored.parts, reader: ValueReader::new(field, stored.description.data_type) }
     }
 
     /// The dotted paths that [`Self::read_cell`] asks for.
     pub fn list_paths(&self) -> impl Iterator<Item = &str> {
-        self.values.parts.iter().filter_map(|(source, _)| {
+        self.parts.iter().filter_map(|(source, _)| {
             if let Source::Columns(path) = source { Some(path.as_str()) } else { None }
         })
     }
@@ -150,25 +106,35 @@ impl SourceReader {
         index_name: &str,
         timestamp: Timestamp,
         find_values: impl Fn(&str) -> &'a [SourceValue<'a>],
+        misfits: &mut MisfitCounts,
     ) -> Cell {
-        if let [(Source::Columns(path), conversion)] = &self.values.parts[..]
+        let mut read_value = |stored: Value| {
+            let (is_stored, is_float) = (!stored.is_missing(), matches!(stored, Value::Float(_)));
+            let value = self.reader.read_value(stored);
+            if is_stored && value.is_missing() {
+                misfits.value_count += 1;
+                misfits.fraction_count += u64::from(is_float && self.reader.data_type.is_number());
+            }
+            value
+        };
+        if let [(Source::Columns(path), conversion)] = &self.parts[..]
             && let [scalar] = find_values(path)
         {
-            return self
-                .data_type
-                .coerce_value(convert_scalar(conversion.exclude_overflows(), scalar))
-                .into();
+            return read_value(convert_scalar(conversion.exclude_overflows(), scalar)).into();
         }
-        let values = self.values.parts.iter().flat_map(|(source, conversion)| {
+        let values = self.parts.chunk_by(|left, right| left.0 == right.0).flat_map(|parts| {
+            let (source, conversion) = &parts[0];
             let (value, scalars) = match source {
                 Source::Columns(path) => (Value::Missing, find_values(path)),
                 Source::Timestamp => (conversion.convert_number(Number::Integer(timestamp)), &[][..]),
                 Source::IndexName => (convert_text(conversion, index_name), &[][..]),
                 Source::Constant(text) => (convert_text(conversion, text), &[][..]),
             };
-            scalars.iter().map(|scalar| convert_scalar(conversion.exclude_overflows(), scalar)).chain([value])
+            let convert_parts =
+                |scalar| parts.iter().map(move |part| convert_scalar(part.1.exclude_overflows(), scalar));
+            scalars.iter().flat_map(convert_parts).chain([value])
         });
-        values.map(|value| self.data_type.coerce_value(value)).collect()
+        values.map(read_value).collect()
     }
 }
 

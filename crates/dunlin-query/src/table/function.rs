@@ -192,6 +192,11 @@ impl Function {
             Self::Convert(target) => {
                 return Some(values.iter().filter_map(|value| convert_value(value, *target)).collect());
             }
+            Self::ToLower | Self::ToUpper => {
+                let convert_case = if *self == Self::ToLower { str::to_lowercase } else { str::to_uppercase };
+                let convert = |value| Value::String(convert_case(&super::format_value(value)));
+                return Some(values.iter().map(convert).collect());
+            }
             Self::AppendValues => return Some(list_all_values()?.cloned().collect()),
             Self::CountValues => return Some(Value::Integer(list_all_values()?.count() as i64).into()),
             Self::DeduplicateValues => {

@@ -20,6 +20,7 @@ enum Accumulator {
     Count(u64),
     IntegerSum(Option<i128>),
     Statistics(Box<PartialStats>),
+    Moments(Moments),
     /// The first values in the aggregate's order.
     Top(Vec<Value>),
     /// The sort value and the cell of the first row.
@@ -30,6 +31,35 @@ enum Accumulator {
         values: BTreeSet<Value>,
         byte_count: usize,
     },
+}
+
+/// Unlike a sum of squares, deviations from the mean keep their precision if the values are far from 0.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Moments {
+    count: u64,
+    mean: f64,
+    squared_deviations: f64,
+}
+
+impl Moments {
+    fn from_values(values: &[f64]) -> Self {
+        let (origin, count) = (values.first().copied().unwrap_or_default(), values.len().max(1) as f64);
+        let offset = values.iter().map(|value| value - origin).sum::<f64>() / count;
+        let squared_deviations = values.iter().map(|value| (value - origin - offset).powi(2)).sum();
+        Self { count: values.len() as u64, mean: origin + offset, squared_deviations }
+    }
+
+    fn merge_moments(&mut self, other: Self) {
+        if self.count == 0 {
+            *self = other;
+        } else if other.count > 0 {
+            let (difference, share) =
+                (other.mean - self.mean, other.count as f64 / (self.count + other.count) as f64);
+            self.squared_deviations +=
+                other.squared_deviations + difference * difference * share * self.count as f64;
+            (self.count, self.mean) = (self.count + other.count, self.mean + difference * share);
+        }
+    }
 }
 
 pub(super) fn measure_values(values: &[Value]) -> usize {
@@ -46,7 +76,8 @@ impl Accumulator {
             Min | Max | Top { .. } => Self::Top(Vec::new()),
             First { .. } => Self::First(None),
             IntegerSum => Self::IntegerSum(None),
-            FloatSum | Average | StandardDeviation => Self::Statistics(Box::default()),
+            FloatSum | Average => Self::Statistics(Box::default()),
+            StandardDeviation => Self::Moments(Moments::default()),
             Percentile(_) => Self::Quantiles(Box::default()),
         }
     }
@@ -60,10 +91,11 @@ impl Accumulator {
                 // A value beyond 64 bits is inexact, so it makes the sum overflow.
                 .map(|value| super::numbers::get_wide_integer(value).unwrap_or(1 << 80))
                 .for_each(|integer| *sum.get_or_insert(0) += integer),
-            Self::Statistics(statistics) => statistics.add_values(
-                &Vec::from_iter(new_values.filter_map(Value::to_f64)),
-                function == AggregateFunction::StandardDeviation,
-            ),
+            Self::Statistics(statistics) => {
+                statistics.add_values(&Vec::from_iter(new_values.filter_map(Value::to_f64)), false)
+            }
+            Self::Moments(moments) => moments
+                .merge_moments(Moments::from_values(&Vec::from_iter(new_values.filter_map(Value::to_f64)))),
             Self::Quantiles(sketch) => {
                 sketch.add_values(&Vec::from_iter(new_values.filter_map(Value::to_f64)))
             }
@@ -132,6 +164,7 @@ impl Accumulator {
             (Self::Count(count), Self::Count(other)) => *count += other,
             (Self::IntegerSum(sum), Self::IntegerSum(Some(other))) => *sum.get_or_insert(0) += other,
             (Self::Statistics(statistics), Self::Statistics(other)) => statistics.merge(other),
+            (Self::Moments(moments), Self::Moments(other)) => moments.merge_moments(*other),
             (Self::Distinct(sketch), Self::Distinct(other)) => sketch.merge(other),
             (Self::Quantiles(sketch), Self::Quantiles(other)) => sketch.merge(other),
             (_, Self::First(Some(first))) if let AggregateFunction::First { order, .. } = function => {
@@ -145,7 +178,7 @@ impl Accumulator {
 
     fn get_heap_size(&self) -> usize {
         match self {
-            Self::Count(_) | Self::IntegerSum(_) => 0,
+            Self::Count(_) | Self::IntegerSum(_) | Self::Moments(_) => 0,
             Self::Statistics(_) => size_of::<PartialStats>(),
             Self::Top(values) => measure_values(values),
             Self::First(first) => first.as_deref().map_or(0, |first @ (value, cell)| {
@@ -169,9 +202,9 @@ impl Accumulator {
             Self::Values { values, .. } => return values.iter().cloned().collect(),
             Self::Statistics(statistics) => match (statistics.finalize(), function) {
                 (statistics, AggregateFunction::Average) => statistics.get_average(),
-                (statistics, AggregateFunction::FloatSum) => (statistics.count > 0).then_some(statistics.sum),
-                (statistics, _) => statistics.get_population_variance().map(f64::sqrt),
+                (statistics, _) => (statistics.count > 0).then_some(statistics.sum),
             },
+            Self::Moments(moments) => Some((moments.squared_deviations / moments.count as f64).sqrt()),
             Self::Quantiles(sketch) => match function {
                 AggregateFunction::Percentile(percent) => sketch.compute_percentiles(&[percent])[0],
                 _ => None,

@@ -8,7 +8,9 @@
 
 pub(crate) mod batch;
 mod cell;
+pub(crate) mod comparison;
 mod dates;
+pub(crate) mod description;
 pub(crate) mod equivalence;
 pub(crate) mod field;
 mod function;
@@ -21,7 +23,8 @@ mod text;
 
 pub use cell::{Cell, DataType, convert_value, format_value};
 pub use dates::DatePart;
-pub use field::{ColumnDescription, Comparison, SourceReader, SourceValue, describe_column};
+pub use description::{ColumnDescription, describe_column};
+pub use field::{MisfitCounts, SourceReader, SourceValue};
 pub use function::Function;
 pub use numbers::MathFunction;
 pub use pattern::{Pattern, PatternSyntax};
@@ -64,6 +67,19 @@ pub struct InputField {
     pub name: String,
     pub data_type: DataType,
     pub slot: Slot,
+    /// The column has only the values that do not fit, in their JSON types.
+    pub reads_misfits: bool,
+}
+
+impl InputField {
+    pub fn new(name: &str, data_type: DataType, slot: Slot) -> Self {
+        Self { name: name.to_owned(), data_type, slot, reads_misfits: false }
+    }
+
+    /// Whether its values depend on the JSON types that the field has had in an index.
+    pub(crate) fn depends_on_json_types(&self) -> bool {
+        self.reads_misfits || self.data_type == DataType::Mixed
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -196,6 +212,18 @@ pub struct Scan {
 }
 
 impl Scan {
+    /// Whether a stage reads the position of a value in its cell.
+    pub(crate) fn reads_value_order(&self) -> bool {
+        let mut reads_order = false;
+        for expression in self.stages.iter().filter_map(Stage::get_expression) {
+            expression.visit_nodes(&mut |node| {
+                reads_order |=
+                    matches!(node, Expression::Call(Function::SliceValues | Function::JoinValues, _))
+            });
+        }
+        reads_order
+    }
+
     pub(crate) fn list_patterns(&self) -> Vec<&Pattern> {
         let mut patterns = Vec::new();
         for stage in &self.stages {
@@ -217,8 +245,16 @@ impl Scan {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ComputedFilter {
     pub scan: Scan,
-    /// If set, the outcome in each row group whose columns for `scan` are single-valued and have their field's type.
-    pub regular_outcome: Option<bool>,
+    /// Set by the compilation against one schema: the outcome in each row group whose columns for `scan` are single-valued
+    /// and have their field's type.
+    #[serde(skip)]
+    pub(crate) regular_outcome: Option<bool>,
+}
+
+impl From<Scan> for crate::Query {
+    fn from(scan: Scan) -> Self {
+        Self::Computed(Box::new(ComputedFilter { scan, regular_outcome: None }))
+    }
 }
 
 /// A top-level aggregation.

@@ -129,7 +129,7 @@ impl Pattern {
         match self.get_program()? {
             Program::Grok(grok) if grok.extract_values(text, captures, budget)?.is_some() => {
                 for (index, field) in grok.list_fields().iter().enumerate() {
-                    field.list_values(text, captures).for_each(|value| visit(index, value));
+                    field.list_all_values(text, captures).for_each(|value| visit(index, value));
                 }
             }
             Program::Dissect(dissect) => {
@@ -205,7 +205,19 @@ impl Pattern {
                     (reference, rest) = match after.strip_prefix('{').and_then(|after| after.split_once('}'))
                     {
                         Some(parts) if !is_escape => parts,
-                        _ => after.split_at(after.ceil_char_boundary(1)),
+                        _ if is_escape => after.split_at(after.ceil_char_boundary(1)),
+                        // As in Java, a reference has as many digits as form the number of a group.
+                        _ => {
+                            let is_group = |length: &usize| {
+                                let number =
+                                    after.get(..*length).and_then(|digits| digits.parse::<usize>().ok());
+                                after.starts_with(char::is_numeric)
+                                    && number.is_some_and(|number| number <= regex.count_groups())
+                            };
+                            after.split_at(
+                                (2..).take_while(is_group).last().unwrap_or(after.ceil_char_boundary(1)),
+                            )
+                        }
                     };
                     let group = reference.parse().ok().or_else(|| regex.find_group_number(reference));
                     match group.filter(|&group| group <= regex.count_groups()) {

@@ -70,8 +70,6 @@ pub(super) fn compute_text_function(function: &Function, text: &str, others: &[&
             let parts = text.split(get_string().filter(|delimiter| !delimiter.is_empty())?);
             return Some(parts.take_while(|_| !is_step_interrupted(8)).map(create_string).collect());
         }
-        Function::ToLower => Value::String(text.to_lowercase()),
-        Function::ToUpper => Value::String(text.to_uppercase()),
         Function::Trim { trims_start, trims_end } => {
             let text = text.trim_start_matches(|character| trims_start && character <= ' ');
             create_string(text.trim_end_matches(|character| trims_end && character <= ' '))

@@ -139,11 +139,7 @@ fn check_groups(
     let all_stages = [&stages[..], &[Stage::Aggregate(grouping.clone())]].concat();
     let expected = run_stages(rows.clone(), &all_stages, &slots).unwrap();
     let row_count = expected.row_count;
-    let fields = (0..).zip(FIELDS).map(|(slot, (name, data_type))| InputField {
-        name: name.to_owned(),
-        data_type,
-        slot,
-    });
+    let fields = (0..).zip(FIELDS).map(|(slot, (name, data_type))| InputField::new(name, data_type, slot));
     let table = TableAggregation {
         scan: Scan { fields: fields.collect(), stages },
         output: TableOutput::Groups { grouping, final_stages: Vec::new(), slots },

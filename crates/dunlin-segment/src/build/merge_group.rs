@@ -130,7 +130,7 @@ pub(super) fn regroup_rows(inputs: &[MergeInput<'_>], runs: &[GroupRun]) -> Resu
 }
 
 /// Copies the columns and shapes of the selected rows to `builder`, which has their headers. With `paths` it copies only
-/// those columns, and of the shapes only the spelling of their numbers.
+/// those columns, and of the shapes only the spelling of their numbers and the order of values of several types.
 pub(super) fn copy_columns(
     sources: &[(RowGroup<'_>, RowSelection)],
     paths: Option<&ColumnPaths>,
@@ -151,7 +151,9 @@ pub(super) fn copy_columns(
             let path = builder.intern_path(info.path.as_bytes());
             let column = builder.get_or_add_column(path, info.value_type);
             column_sources.push((column, source_index, position));
-            let has_slots = paths.is_none() || info.value_type != ValueType::String;
+            let has_slots = paths.is_none()
+                || info.value_type != ValueType::String
+                || group.reader.find_columns(info.path).count() > 1;
             column_map.push(if has_slots { column } else { OMITTED });
         }
         copy_shapes(group, selection, &column_map, paths.is_none(), builder)?;

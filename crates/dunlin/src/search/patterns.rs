@@ -73,8 +73,8 @@ impl PatternsArguments {
         let query = format!(
             "FROM {indexes} | EVAL is_current = {is_current} \
              | STATS count = COUNT(*) WHERE is_current, earlier_count = COUNT(*) WHERE NOT is_current, \
-               first_time = MIN(@timestamp) WHERE is_current, example = FIRST(??field, @timestamp) WHERE is_current \
-               BY pattern = CATEGORIZE(??field) \
+               first_time = MIN(@timestamp) WHERE is_current, example = FIRST(TO_STRING(??field), @timestamp) WHERE is_current \
+               BY pattern = CATEGORIZE(TO_STRING(??field)) \
              | WHERE count > 0 | INLINE STATS pattern_count = COUNT(*), line_count = SUM(count) \
              | SORT {order} | LIMIT {} \
              | KEEP count, {earlier_column}first_time, pattern, example, pattern_count, line_count",

@@ -15,8 +15,6 @@ use crate::client::{ClusterArguments, ClusterClient};
 use crate::json_members::decode_value;
 use crate::terminal::{escape_json, escape_text};
 
-/// The rows of a query without `LIMIT`.
-const DEFAULT_ROW_LIMIT: usize = 1_000;
 /// A wider cell is printed whole, but the other rows are not padded to it.
 const MAX_PADDED_WIDTH: usize = 80;
 
@@ -52,14 +50,34 @@ pub(super) struct Table {
     pub columns: Vec<Column>,
     #[serde(rename = "values")]
     pub rows: Vec<Vec<Box<RawValue>>>,
+    /// The texts of the response's `Warning` headers, except that of the default limit.
+    #[serde(skip)]
+    warnings: Vec<String>,
+    #[serde(skip)]
+    reaches_default_limit: bool,
 }
 
 impl Table {
     pub async fn fetch_result(client: &ClusterClient, request: &Value) -> Result<Self> {
-        client.post_json(&["_query"], "wait_for_writes=true", request.to_string()).await
+        let (mut table, headers): (Self, _) = client
+            .post_json_with_headers(&["_query"], "wait_for_writes=true", request.to_string(), usize::MAX)
+            .await?;
+        // A proxy may join the headers, whose texts are quoted and have no quotes.
+        let values =
+            headers.get_all(reqwest::header::WARNING).into_iter().filter_map(|value| value.to_str().ok());
+        for text in values.flat_map(|value| value.split('"').skip(1).step_by(2)) {
+            if text.starts_with("No limit defined") {
+                table.reaches_default_limit = true;
+            } else {
+                table
+                    .warnings
+                    .push(percent_encoding::percent_decode_str(text).decode_utf8_lossy().into_owned());
+            }
+        }
+        Ok(table)
     }
 
-    /// Prints aligned text unless `is_json` or `is_csv`.
+    /// Prints aligned text unless `is_json` or `is_csv`, and then the warnings.
     pub fn print_rows(&self, is_json: bool, is_csv: bool) -> Result<()> {
         let mut output = BufWriter::new(std::io::stdout());
         match (is_json, is_csv) {
@@ -67,7 +85,9 @@ impl Table {
             (_, true) => self.write_csv(&mut output)?,
             _ => self.write_text(&mut output)?,
         }
-        Ok(output.flush()?)
+        output.flush()?;
+        self.warnings.iter().for_each(|warning| eprintln!("warning: {}", escape_text(warning)));
+        Ok(())
     }
 
     fn write_json(&self, output: &mut impl Write) -> std::io::Result<()> {
@@ -129,8 +149,8 @@ pub async fn run_query(arguments: EsqlArguments) -> Result<()> {
     let table = Table::fetch_result(&ClusterClient::new(&arguments.cluster)?, &request).await?;
     table.print_rows(arguments.json, arguments.csv)?;
     match table.rows.len() {
-        DEFAULT_ROW_LIMIT if !query.to_ascii_uppercase().contains("LIMIT") => {
-            eprintln!("{DEFAULT_ROW_LIMIT} rows, the default limit; add `| LIMIT 10000` for more")
+        row_count if table.reaches_default_limit => {
+            eprintln!("{row_count} rows, the default limit; add `| LIMIT 10000` for more")
         }
         1 => eprintln!("1 row"),
         row_count => eprintln!("{row_count} rows"),

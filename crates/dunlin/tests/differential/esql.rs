@@ -102,20 +102,6 @@ impl Generator<'_> {
         });
         let [body, reference_body] = ["", "LIMIT 10000 | "]
             .map(|limit| json!({"query": format!("{source} | {limit}{}", stages.join(" | "))}));
-        // Known bugs: comparisons of `host`, which can be an object with the key `keyword`; ranges of a template's keywords;
-        // and sorts by a declared date.
-        let text = stages.join(" | ");
-        if ["host =", "host !", "host <", "host >", "host IN", "(host,"]
-            .iter()
-            .any(|part| text.contains(part))
-            || self.target.starts_with("small")
-                && ["<", ">"].iter().any(|operator| {
-                    STRING_FIELDS.iter().any(|field| text.contains(&format!("{field} {operator}")))
-                })
-            || text.contains("SORT created") && (self.target.contains("typed") || self.target.contains("odd"))
-        {
-            return self.generate_esql_request();
-        }
         Request { path: "/_query".to_owned(), body, reference_body }
     }
 }
