@@ -44,8 +44,9 @@ A step limit, unlike a timeout, gives a line the same outcome on every node and 
 | **One parser for both dialects, which resolves flags as it reads** | Chosen: about 900 lines. |
 
 `tests/compat/pipelines/test_patterns.py` compares generated patterns with OpenSearch 3.5, on 12 texts each. The Java dialect differed in 1 of its first 7,000. The grok dialect, written from Oniguruma's manual,
-needed corrections: OpenSearch's Joni refuses `[\w-a]`, does not read `\u0061` as a character, and ignores case in `\P{...}` before the negation, but within brackets after it. It also misses
-`a?\Z` after a multibyte character, which was not copied. The JDK keeps the group of `(a)*+` after that alternative has failed, which was not copied either: the generator
+needed corrections: OpenSearch's Joni refuses `[\w-a]`, does not read `\u0061` as a character, and ignores case in `\P{...}` before the negation, but within brackets after it. Folding case in
+`(?i)[^\W_]` first excluded `k` and `s`, since `\W` has the Kelvin sign and `ſ`. Joni also misses `a?\Z` after a multibyte character and
+misreads `[[^\D]]` beyond ASCII, which was not copied: such patterns are compared on ASCII texts. The JDK keeps the group of `(a)*+` after that alternative has failed, which was not copied either: the generator
 captures nothing inside a lookaround or a repetition. Its texts have no character beyond U+FFFF, since Java's `replaceAll` splits those at an empty match.
 
 A literal `{` and an underscore in a group's name are errors in Java. They stay accepted, since they have one reading, and refusing them would stop stored pipelines that work.

@@ -143,6 +143,7 @@ fn patterns_have_the_meaning_of_their_dialect() {
         let range = regex.find_match(text, 0, &mut Captures::default(), budget).unwrap();
         assert_eq!(range.map(|range| &text[range]), expected, "{pattern}");
     }
+    assert_eq!(extract_grok_values(r"(?i)(?<a>[^\W_]+)", "_Task").unwrap().unwrap(), ["a=Task"]);
     for pattern in ["a{2}{2}", "a{,2}", "[[:alpha:]]", r"\y", "(?P<a>b)", &"(".repeat(10_000)] {
         assert!(Regex::compile(pattern).is_err(), "{pattern:.20}");
     }

@@ -73,6 +73,19 @@ impl CaseFolding {
         self.expand_set(create_set([self.fold_character(character)]))
     }
 
+    /// As [`Self::expand_set`], but `ſ` does not add `s`, nor the reverse.
+    pub fn expand_set_apart_from_ascii(self, set: ClassUnicode) -> ClassUnicode {
+        let mut result = ClassUnicode::empty();
+        for range in [ClassUnicodeRange::new('\0', '\x7f'), ClassUnicodeRange::new('\u{80}', char::MAX)] {
+            let (mut part, bounds) = (set.clone(), ClassUnicode::new([range]));
+            part.intersect(&bounds);
+            part = self.expand_set(part);
+            part.intersect(&bounds);
+            result.union(&part);
+        }
+        result
+    }
+
     /// Adds the other cases of the members.
     pub fn expand_set(self, mut set: ClassUnicode) -> ClassUnicode {
         let pairs: &CasePairs = match self {

@@ -12,6 +12,7 @@ use crate::regex::named_classes::find_posix_class;
 impl<'a> Parser<'a> {
     /// Follows the opening bracket.
     pub(super) fn parse_brackets(&mut self) -> Result<ClassUnicode> {
+        self.has_ascii_class = false;
         self.parse_nested_brackets(true)
     }
 
@@ -24,7 +25,12 @@ impl<'a> Parser<'a> {
         self.take_character()?;
         // Java ignores case in each member, and grok in the whole class.
         if is_outermost && self.dialect == Dialect::Grok {
-            set = self.get_folding().expand_set(set);
+            let folding = self.get_folding();
+            set = if self.has_ascii_class {
+                folding.expand_set_apart_from_ascii(set)
+            } else {
+                folding.expand_set(set)
+            };
         }
         if is_negated {
             set.negate();
@@ -79,7 +85,7 @@ impl<'a> Parser<'a> {
         let folding = if is_java { self.get_folding() } else { CaseFolding::None };
         let start = match self.take_prefix("[") {
             true if let Some(set) = self.parse_posix_class()? => Escape::Set(set),
-            true => return self.run_nested(|parser| parser.parse_nested_brackets(false)),
+            true => Escape::Set(self.run_nested(|parser| parser.parse_nested_brackets(false))?),
             false => self.parse_range_end()?,
         };
         let is_range = self.rest.strip_prefix('-').is_some_and(|rest| match rest.as_bytes() {

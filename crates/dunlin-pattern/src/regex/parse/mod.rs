@@ -51,6 +51,8 @@ struct Parser<'a> {
     are_groups_closed: Vec<bool>,
     group_numbers: HashMap<String, usize>,
     has_backreference: bool,
+    /// Whether the present class has an escape such as `\w`, which is defined for ASCII.
+    has_ascii_class: bool,
     /// By their ranges.
     classes: HashMap<Vec<(char, char)>, Arc<CharacterClass>>,
     class_bytes: usize,
@@ -69,6 +71,7 @@ pub(super) fn parse_pattern(pattern: &str, dialect: Dialect) -> Result<ParsedPat
         are_groups_closed: Vec::new(),
         group_numbers: HashMap::default(),
         has_backreference: false,
+        has_ascii_class: false,
         classes: HashMap::default(),
         class_bytes: 0,
         set_bytes: 0,
