@@ -195,7 +195,8 @@ export class LineReader {
     while (!this.isComplete && this.hits.length < lineCount) {
       this.pointInTimeId ??= (await fetchJson(openPath, signal, undefined, "POST")).id;
       const size = Math.min(lineCount - this.hits.length, MAX_PAGE_SIZE);
-      const page = await fetchJson("/_search", signal, {
+      // The API key may allow stale results, and the cursor would skip what a partial page lacks.
+      const page = await fetchJson("/_search?allow_stale_results=false", signal, {
         pit: { id: this.pointInTimeId, keep_alive: KEEP_ALIVE },
         query: createQuery(this.state),
         size,

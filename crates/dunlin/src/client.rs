@@ -71,6 +71,7 @@ pub struct ClusterClient {
     client: reqwest::Client,
     url: Url,
     retry_timeout: Duration,
+    refuses_stale_results: bool,
     /// Before the first response, a transport error means a wrong `--url` and is not retried.
     has_responded: AtomicBool,
 }
@@ -135,8 +136,14 @@ impl ClusterClient {
             client: builder.build()?,
             url: arguments.url.clone(),
             retry_timeout: Duration::from_secs(arguments.retry_seconds.into()),
+            refuses_stale_results: false,
             has_responded: AtomicBool::new(false),
         })
+    }
+
+    /// Overrides the API key's `allow_stale_results`. A reader that moves a cursor would skip what a partial page lacks.
+    pub fn refuse_stale_results(self) -> Self {
+        Self { refuses_stale_results: true, ..self }
     }
 
     /// Each of `path_segments` is percent-encoded.
@@ -146,7 +153,8 @@ impl ClusterClient {
             segments.pop_if_empty().extend(path_segments);
         }
         url.set_query(Some(query).filter(|query| !query.is_empty()));
-        self.client.request(method, url).timeout(REQUEST_TIMEOUT)
+        let request = self.client.request(method, url).timeout(REQUEST_TIMEOUT);
+        if self.refuses_stale_results { request.header("x-dunlin-allow-stale", "false") } else { request }
     }
 
     pub async fn fetch_text(&self, path_segments: &[&str], query: &str) -> Result<String> {

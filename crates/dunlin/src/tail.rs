@@ -318,7 +318,8 @@ fn batch_changed_buckets(counts: Vec<(i64, u64)>, buckets: &BTreeMap<i64, Bucket
 }
 
 pub async fn run_tail(arguments: TailArguments) -> Result<()> {
-    let (client, selection) = (ClusterClient::new(&arguments.cluster)?, &arguments.selection);
+    let (client, selection) =
+        (ClusterClient::new(&arguments.cluster)?.refuse_stale_results(), &arguments.selection);
     selection.print_hints(&client, false).await;
     let mut start_milliseconds = arguments.since.div_euclid(1_000_000) as i64;
     let mut evicted_key = None;

@@ -49,7 +49,8 @@ impl PointInTime {
         read: impl AsyncFnOnce(&Self) -> Result<T>,
     ) -> Result<T> {
         let id = Arc::new(Mutex::new(open_point_in_time(&client, index).await?));
-        let point_in_time = Self { client: Arc::new(client), index: index.to_owned(), id };
+        let point_in_time =
+            Self { client: Arc::new(client.refuse_stale_results()), index: index.to_owned(), id };
         let renewal_task = point_in_time.clone().spawn_renewal();
         let result = read(&point_in_time).await;
         renewal_task.abort();
