@@ -15,7 +15,8 @@ use super::{Bulk, MAX_BULK_BYTES};
 use crate::client::ClusterClient;
 use crate::terminal::escape_text;
 
-const BULK_QUERY: &str = "filter_path=items.*.status,items.*.error,route_pin";
+const BULK_QUERY: &str =
+    "filter_path=items.*.status,items.*.error,items.*._index,items.*._id,items.*.result,route_pin";
 /// For one bulk. Each resolution after the first follows a concurrent change of the alias.
 const MAX_RESOLUTION_COUNT: usize = 8;
 /// New bulks share a route pin for this long, since obtaining one takes an upload.
@@ -53,6 +54,11 @@ struct BulkItem {
 
 #[derive(Deserialize)]
 struct ItemResult {
+    #[serde(rename = "_index")]
+    index: Option<String>,
+    #[serde(rename = "_id")]
+    id: Option<String>,
+    result: Option<String>,
     status: u16,
     error: Option<ItemError>,
 }
@@ -155,10 +161,14 @@ impl<'a> BulkSender<'a> {
         let mut route_pin = self.last_route_pin.borrow().clone().filter(is_recent);
         for _ in 0..MAX_RESOLUTION_COUNT {
             let (write_index, mut redirected_documents) = (self.resolve_write_index().await?, Vec::new());
+            // A retry may send only a prefix of the failed attempt's documents.
+            let mut is_retry = false;
             while !bulk.documents.is_empty() {
-                let (items, is_retry) =
+                let (items, has_failed) =
                     self.send_documents(&write_index, &mut route_pin, &bulk.documents).await?;
+                is_retry |= has_failed;
                 for (document, BulkItem { create }) in bulk.documents.drain(..items.len()).zip(items) {
+                    let has_own_id = || create.id == Some(format!("{}-{}", self.id_prefix, document.0));
                     match create.error {
                         Some(error) if create.status == 403 => {
                             bail!("cannot write to --index: {}", escape_text(&error.reason))
@@ -169,16 +179,24 @@ impl<'a> BulkSender<'a> {
                             bulk.uncertain_count += usize::from(is_retry);
                             redirected_documents.push(document);
                         }
-                        Some(error) if create.status != 409 => {
+                        Some(_) if create.status == 409 && is_retry && !has_own_id() => {
+                            bulk.conflict_count += 1;
+                            bulk.index_names.extend(create.index);
+                        }
+                        Some(error) if create.status != 409 || !has_own_id() => {
                             bulk.refused_lines.push((document.0, error.reason))
                         }
-                        _ => bulk.stored_count += 1,
+                        None if create.result.as_deref() == Some("noop") => bulk.dropped_count += 1,
+                        _ => {
+                            bulk.stored_count += 1;
+                            bulk.index_names.extend(create.index);
+                        }
                     }
                 }
             }
             if redirected_documents.is_empty() {
                 bulk.refused_lines.sort_unstable();
-                return Ok(Bulk { index_name: write_index.name, ..bulk });
+                return Ok(bulk);
             }
             (bulk.documents, route_pin) = (redirected_documents, None);
         }

@@ -2,29 +2,22 @@
 
 use std::fmt::Write;
 
-use csv_core::{ReadFieldResult, ReaderBuilder, Terminator};
-use dunlin_core::limits::MAX_DOCUMENT_BYTES;
 use serde_json::Value;
 
+use super::csv_cells::{Row, RowSplitter};
 use super::input::{InputFormat, InputLine, LineContent};
 
-const DELIMITERS: [u8; 4] = *b"|\t;,";
+const DELIMITERS: [char; 4] = ['|', '\t', ';', ','];
 /// One of these ends the name of a time column, in lowercase.
 const TIME_COLUMN_SUFFIXES: [&str; 4] = ["time", "timestamp", "date", "_at"];
 /// A longer number is an identifier, which a double would round.
 const MAX_INTEGER_DIGIT_COUNT: usize = 15;
 
 pub struct CsvReader {
-    parser: csv_core::Reader,
+    splitter: RowSplitter,
     column_names: Vec<String>,
     /// The header has spaces around its names, so those around cells are no data either.
     is_padded: bool,
-    /// The lines of the current row, each with a LF. A quoted cell can span lines.
-    row_text: String,
-    first_line_number: u64,
-    /// The unquoted cells of the current row, and the end offset of each complete one.
-    cell_bytes: Vec<u8>,
-    cell_ends: Vec<usize>,
 }
 
 /// Exports, Dunlin's too, put `'` before text that a spreadsheet would run.
@@ -69,21 +62,17 @@ impl CsvReader {
             return None;
         }
         let parse_header = |delimiter| {
-            let mut reader = Self {
-                parser: ReaderBuilder::new().delimiter(delimiter).terminator(Terminator::Any(b'\n')).build(),
-                column_names: Vec::new(),
-                is_padded: false,
-                row_text: String::new(),
-                first_line_number: 0,
-                cell_bytes: Vec::new(),
-                cell_ends: Vec::new(),
-            };
-            reader.parse_line(first_line);
-            let cells = reader.take_cells();
-            reader.is_padded = cells.iter().any(|cell| cell != cell.trim());
-            reader.column_names =
-                cells.iter().map(|cell| remove_formula_escape(cell.trim()).to_owned()).collect();
-            reader
+            let mut splitter = RowSplitter::new(delimiter);
+            splitter.add_line(0, first_line);
+            let cells = splitter.take_row(true).map(|row| row.cells).unwrap_or_default();
+            Self {
+                splitter,
+                column_names: cells
+                    .iter()
+                    .map(|cell| remove_formula_escape(cell.trim()).to_owned())
+                    .collect(),
+                is_padded: cells.iter().any(|cell| cell != cell.trim()),
+            }
         };
         let reader =
             DELIMITERS.map(parse_header).into_iter().max_by_key(|reader| reader.column_names.len())?;
@@ -96,48 +85,22 @@ impl CsvReader {
         is_header.then_some(reader)
     }
 
-    /// Returns whether `line` ends the row.
-    fn parse_line(&mut self, line: &str) -> bool {
-        let mut offset = self.row_text.len();
-        self.row_text.extend([line, "\n"]);
-        let mut length = self.cell_bytes.len();
-        // The parser needs a free byte even to read a terminator.
-        self.cell_bytes.resize(length + line.len() + 2, 0);
-        let mut is_complete = false;
-        while offset < self.row_text.len() {
-            let (result, input_length, output_length) =
-                self.parser.read_field(&self.row_text.as_bytes()[offset..], &mut self.cell_bytes[length..]);
-            (offset, length) = (offset + input_length, length + output_length);
-            if let ReadFieldResult::Field { record_end } = result {
-                self.cell_ends.push(length);
-                is_complete = record_end;
-            }
-        }
-        self.cell_bytes.truncate(length);
-        is_complete
+    /// Returns the rows that `line` completes.
+    pub fn add_line(&mut self, line_number: u64, line: &str) -> Vec<InputLine> {
+        self.splitter.add_line(line_number, line);
+        self.take_rows(false)
     }
 
-    /// Starts the next row.
-    fn take_cells(&mut self) -> Vec<String> {
-        let mut start = 0;
-        let decode_cell =
-            |end| String::from_utf8_lossy(&self.cell_bytes[std::mem::replace(&mut start, end)..end]).into();
-        let cells = self.cell_ends.drain(..).map(decode_cell).collect();
-        self.cell_bytes.clear();
-        self.row_text.clear();
-        self.parser.reset();
-        cells
+    pub fn take_rows(&mut self, is_input_ended: bool) -> Vec<InputLine> {
+        let mut lines = Vec::new();
+        while let Some(row) = self.splitter.take_row(is_input_ended) {
+            lines.extend(self.convert_row(row));
+        }
+        lines
     }
 
-    /// Returns the row that `line` completes, unless it is empty or repeats the header.
-    pub fn add_line(&mut self, line_number: u64, line: &str) -> Option<InputLine> {
-        if self.row_text.is_empty() {
-            self.first_line_number = Some(line_number).filter(|_| !line.trim().is_empty())?;
-        }
-        if !self.parse_line(line) {
-            return (self.row_text.len() > MAX_DOCUMENT_BYTES).then(|| self.take_incomplete_row())?;
-        }
-        let (mut text, cells) = (std::mem::take(&mut self.row_text), self.take_cells());
+    /// `None` if it is empty or repeats the header.
+    fn convert_row(&self, Row { line_number, text, cells }: Row) -> Option<InputLine> {
         let list_trimmed_cells = || cells.iter().map(|cell| cell.trim());
         if list_trimmed_cells().all(str::is_empty) || list_trimmed_cells().eq(&self.column_names) {
             return None;
@@ -146,17 +109,9 @@ impl CsvReader {
         let content = if cells.len() >= column_count && cells[column_count..].iter().all(String::is_empty) {
             LineContent::CsvRow(self.format_object(&cells))
         } else {
-            text.pop();
             LineContent::InvalidCsvRow(text)
         };
-        Some(InputLine { number: self.first_line_number, content: Ok(content) })
-    }
-
-    pub fn take_incomplete_row(&mut self) -> Option<InputLine> {
-        let line_count = Some(self.row_text.lines().count()).filter(|count| *count > 0)?;
-        self.take_cells();
-        let reason = format!("a quoted cell does not end, so {line_count} lines were not stored");
-        Some(InputLine { number: self.first_line_number, content: Err(reason) })
+        Some(InputLine { number: line_number, content: Ok(content) })
     }
 
     fn format_object(&self, cells: &[String]) -> String {
@@ -191,7 +146,9 @@ mod tests {
         };
         let read_rows = |text: &str| {
             let mut reader = CsvReader::read_header("a,b", InputFormat::Csv).unwrap();
-            let rows = text.split('\n').filter_map(|line| match reader.add_line(1, line)?.content {
+            let rows = text.split('\n').flat_map(|line| reader.add_line(1, line)).filter_map(|row| match row
+                .content
+            {
                 Ok(LineContent::CsvRow(json)) => Some(serde_json::from_str::<Value>(&json).unwrap()),
                 _ => None,
             });

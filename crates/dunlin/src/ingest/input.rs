@@ -164,7 +164,7 @@ fn send_lines(
         bytes.clear();
         skip_nul_bytes(&mut input)?;
         if input.by_ref().take(MAX_DOCUMENT_BYTES as u64 + 1).read_until(b'\n', &mut bytes)? == 0 {
-            if let Some(row) = csv_reader.as_mut().and_then(CsvReader::take_incomplete_row) {
+            for row in csv_reader.iter_mut().flat_map(|reader| reader.take_rows(true)) {
                 _ = sender.blocking_send(row);
             }
             bytes = match (split_characters.take_remaining_line(), first_invalid_line_number) {
@@ -203,9 +203,13 @@ fn send_lines(
             (record, remaining_text) = split_at_padding(records);
             number += 1;
             let line = remove_color_codes(trim_line(record));
+            let mut csv_rows = Vec::new();
             let input_line = match (&text, &mut csv_reader) {
                 (Err(reason), _) => Some(InputLine { number, content: Err(reason.clone()) }),
-                (_, Some(reader)) => reader.add_line(number, &line),
+                (_, Some(reader)) => {
+                    csv_rows = reader.add_line(number, &line);
+                    None
+                }
                 _ if line.trim().is_empty() => None,
                 _ => {
                     if std::mem::take(&mut is_first_line) {
@@ -214,7 +218,7 @@ fn send_lines(
                     csv_reader.is_none().then(|| InputLine { number, content: convert_line(&line, format) })
                 }
             };
-            if input_line.is_some_and(|line| sender.blocking_send(line).is_err()) {
+            if input_line.into_iter().chain(csv_rows).any(|line| sender.blocking_send(line).is_err()) {
                 return Ok(());
             }
         }

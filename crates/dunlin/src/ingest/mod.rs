@@ -6,6 +6,7 @@
 
 mod bulk_sender;
 mod container;
+mod csv_cells;
 mod csv_rows;
 mod file_type;
 mod input;
@@ -87,9 +88,12 @@ struct Bulk {
     refused_lines: Vec<(u64, String)>,
     /// Every earlier line is in this bulk or in an earlier one.
     first_pending_number: u64,
-    /// The name to which it was sent.
-    index_name: String,
+    /// The indexes that hold its lines, which a pipeline may have chosen.
+    index_names: BTreeSet<String>,
     stored_count: usize,
+    dropped_count: usize,
+    /// The lines with an `_id` from a pipeline that conflicted in a retry, perhaps with their own first attempt.
+    conflict_count: usize,
     /// The stored lines that an earlier attempt may also have stored in another index.
     uncertain_count: usize,
 }
@@ -152,6 +156,7 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
         }
     };
     let (mut stored_count, mut refused_count, mut uncertain_count, mut first_pending_number) = (0, 0, 0, 1);
+    let (mut dropped_count, mut conflict_count) = (0, 0);
     let store_records = async {
         if !records.wait_for_first_line().await {
             return Ok(());
@@ -169,7 +174,9 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
             first_pending_number = bulk.first_pending_number;
             stored_count += bulk.stored_count;
             uncertain_count += bulk.uncertain_count;
-            written_names.extend((bulk.stored_count > 0).then_some(bulk.index_name));
+            dropped_count += bulk.dropped_count;
+            conflict_count += bulk.conflict_count;
+            written_names.extend(bulk.index_names);
             refused_count += bulk.refused_lines.len();
             progress.set_message(format!("{stored_count} lines stored"));
             for (number, reason) in bulk.refused_lines {
@@ -195,6 +202,14 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
         println!("Read the time of {line_count} lines in the format {}.", format.format_name());
     }
     records.list_notes().iter().for_each(|note| eprintln!("note: {note}"));
+    if dropped_count > 0 {
+        eprintln!("note: a pipeline dropped {dropped_count} lines");
+    }
+    if conflict_count > 0 {
+        eprintln!(
+            "note: {conflict_count} more lines had an existing _id in a retry, so they or other lines with that _id are stored"
+        );
+    }
     if uncertain_count > 0 {
         eprintln!(
             "note: {uncertain_count} lines may also be in an index that left {index} during their retry"

@@ -154,6 +154,33 @@ async fn query_and_patterns_print_tables() {
 }
 
 #[tokio::test]
+async fn ingest_reports_what_a_pipeline_made_of_its_lines() {
+    let cluster = DevCluster::start(&SMALL_CLUSTER).await;
+    let processors = json!([
+        {"drop": {"if": "ctx.order == 0"}},
+        {"set": {"field": "_id", "value": "{{order}}"}},
+        {"set": {"field": "_index", "value": "routed"}},
+    ]);
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    for (path, body) in [
+        ("_ingest/pipeline/orders", json!({"processors": processors})),
+        ("inbox", json!({"settings": {"default_pipeline": "orders"}})),
+    ] {
+        let request = client.put(format!("{}/{path}", cluster.api.url)).body(body.to_string());
+        request.send().await.unwrap().error_for_status().unwrap();
+    }
+    let input = [0, 1, 1, 2].map(|order| format!("{}\n", json!({"order": order}))).concat();
+    let output =
+        run_with_input(&cluster.api.url, &["ingest", "-", "--index", "inbox"], input.as_bytes()).await;
+    assert_eq!((output.is_success, output.stdout.as_str()), (false, "Stored 2 lines in inbox.\n"));
+    assert!(
+        output.stderr.contains("line 3: ") && output.stderr.contains("dropped 1 lines"),
+        "{}",
+        output.stderr
+    );
+}
+
+#[tokio::test]
 async fn ingest_infers_year_from_file_redirected_to_standard_input() {
     let cluster = DevCluster::start(&SMALL_CLUSTER).await;
     let file = tempfile::NamedTempFile::new().unwrap();

@@ -494,11 +494,12 @@ async fn reads_csv_as_fields() {
     }
     let text = "time,message\n2026-01-02 03:04:05,a,b\ntime,message\n2026-01-02 03:04:06,\"open\nrest";
     let expected = json!([
-        "a quoted cell does not end, so 2 lines were not stored",
         {"@timestamp": "2026-01-02T03:04:05Z", "message": "2026-01-02 03:04:05,a,b"},
+        {"@timestamp": "2026-01-02T03:04:06Z", "time": "2026-01-02 03:04:06", "message": "\"open"},
+        {"@timestamp": "2026-01-02T03:04:06.000000001Z", "message": "rest"},
     ]);
     assert_eq!(json!(read_documents(text, &[]).await), expected);
-    assert!(read_file(text, &[]).await.1[0].starts_with("1 lines do not have one cell"));
+    assert!(read_file(text, &[]).await.1[1].starts_with("2 lines do not have one cell"));
     for line in [
         "INFO,main,started",
         "INFO|update|started",

@@ -1,0 +1,127 @@
+//! Splits CSV into cells. Libraries join the rows after an unclosed quote, and remove the quotes of `"GET /" 200`.
+//!
+//! Invariant: a quote opens a quoted cell only if that ends at a delimiter or a line's end. Any other is text.
+
+use dunlin_core::limits::MAX_DOCUMENT_BYTES;
+
+pub struct Row {
+    /// Of its first line.
+    pub line_number: u64,
+    pub text: String,
+    pub cells: Vec<String>,
+}
+
+#[derive(Default)]
+pub struct RowSplitter {
+    delimiter: char,
+    /// Lines, each with a LF. The offsets below refer to it.
+    text: String,
+    row_offset: usize,
+    cell_offset: usize,
+    /// The current cell has no closing quote before it.
+    scanned_offset: usize,
+    line_number: u64,
+    cells: Vec<String>,
+}
+
+impl RowSplitter {
+    pub fn new(delimiter: char) -> Self {
+        Self { delimiter, ..Self::default() }
+    }
+
+    /// `take_row` must have returned `None` since the last call.
+    pub fn add_line(&mut self, line_number: u64, line: &str) {
+        if self.row_offset == self.text.len() {
+            *self = Self { line_number, ..Self::new(self.delimiter) };
+        }
+        self.text.extend([line, "\n"]);
+    }
+
+    /// `None` if the next row needs more lines.
+    pub fn take_row(&mut self, is_input_ended: bool) -> Option<Row> {
+        loop {
+            let (cell, end_offset) = self.read_cell(is_input_ended)?;
+            self.cells.push(cell);
+            self.cell_offset = end_offset + 1;
+            if self.text[end_offset..].starts_with('\n') {
+                let text = self.text[std::mem::replace(&mut self.row_offset, self.cell_offset)..end_offset]
+                    .to_owned();
+                let line_number = self.line_number;
+                self.line_number += text.split('\n').count() as u64;
+                return Some(Row { line_number, text, cells: std::mem::take(&mut self.cells) });
+            }
+        }
+    }
+
+    /// Also returns the offset of the delimiter or LF after the cell.
+    fn read_cell(&mut self, is_input_ended: bool) -> Option<(String, usize)> {
+        let (start, terminators) = (self.cell_offset, [self.delimiter, '\n']);
+        if self.text[start..].starts_with('"') {
+            match self.find_closing_quote() {
+                Some(end)
+                    if let rest = self.text[end + 1..].trim_start_matches(' ')
+                        && rest.starts_with(terminators) =>
+                {
+                    self.scanned_offset = 0;
+                    return Some((
+                        self.text[start + 1..end].replace("\"\"", "\""),
+                        self.text.len() - rest.len(),
+                    ));
+                }
+                None if !is_input_ended && self.text.len() - self.row_offset <= MAX_DOCUMENT_BYTES => {
+                    return None;
+                }
+                _ => self.scanned_offset = 0,
+            }
+        }
+        let end = start + self.text[start..].find(terminators)?;
+        Some((self.text[start..end].to_owned(), end))
+    }
+
+    fn find_closing_quote(&mut self) -> Option<usize> {
+        let mut offset = self.scanned_offset.max(self.cell_offset + 1);
+        while let Some(distance) = self.text[offset..].find('"') {
+            if !self.text[offset + distance + 1..].starts_with('"') {
+                return Some(offset + distance);
+            }
+            offset += distance + 2;
+        }
+        self.scanned_offset = self.text.len();
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn split_rows(text: &str) -> Vec<Row> {
+        let (mut splitter, mut rows) = (RowSplitter::new(','), Vec::new());
+        for (line_number, line) in (1..).zip(text.split('\n')) {
+            splitter.add_line(line_number, line);
+            rows.extend(std::iter::from_fn(|| splitter.take_row(false)));
+        }
+        rows.extend(std::iter::from_fn(|| splitter.take_row(true)));
+        rows
+    }
+
+    #[test]
+    fn quote_that_encloses_no_cell_is_text() {
+        let rows = split_rows("1,\"GET /\" 200\n2,\"cut\n3,b\n4,\"c\nd\" \n5,\"cut\n6,");
+        let actual = Vec::from_iter(rows.iter().map(|row| (row.line_number, row.cells[1].as_str())));
+        assert_eq!(
+            actual,
+            [(1, "\"GET /\" 200"), (2, "\"cut"), (3, "b"), (4, "c\nd"), (6, "\"cut"), (7, "")]
+        );
+    }
+
+    #[test]
+    fn rows_hold_all_of_any_text() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..20_000 {
+            let text =
+                String::from_iter((0..16).filter_map(|_| random.choice(['"', '"', ',', '\n', ' ', 'é'])));
+            assert_eq!(Vec::from_iter(split_rows(&text).into_iter().map(|row| row.text)).join("\n"), text);
+        }
+    }
+}
