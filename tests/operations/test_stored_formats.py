@@ -21,6 +21,7 @@ from secured_cluster import Client, Cluster, format_bulk, wait_until
 
 FIXTURE_PATHS = sorted(FIXTURE_DIRECTORY.glob("*.zip"))
 NEWER_VERSION = 999
+DAMAGED_KEY = "data-0/00004/0000000001-00000000000000000001"
 VERSION_MESSAGE = f"has format version {NEWER_VERSION}, but this release reads"
 # The SHA-256 of each fixture that a release wrote. A new format gets a new file, so no entry ever changes.
 RELEASED_FIXTURE_HASHES = {
@@ -142,6 +143,80 @@ def test_crash_after_the_upgrade_keeps_field_types(tmp_path: Path) -> None:
             assert fields["quoted29"]["type"] == "text"
             client.fetch_json("POST /logs/_bulk", format_bulk({"index": {}}, {"quoted29": 7}))
             cluster.stop_nodes(nodes, signal.SIGKILL)
+
+
+def fetch_types(client: Client, index: str, pattern: str) -> dict[str, list[str]]:
+    fields = client.fetch_json(f"GET /{index}/_field_caps?fields={pattern}")["fields"]
+    return {name: list(types) for name, types in fields.items() if not name.endswith(".keyword")}
+
+
+def fetch_row(client: Client, query: str) -> list[object]:
+    return list(client.fetch_json("POST /_query", {"query": query})["values"][0])
+
+
+def check_sampled_fields(client: Client) -> None:
+    """`amounts` has 1,000 times 9.5 and `words` 1,000 words, each followed by 10 segments of one integer.
+    Each of the 12 fields of `codes` has four words and a number, on four shards.
+    Each of the 5,000 lines of `carts` has a key of its own, and a tenth of them a quoted `status`."""
+    assert fetch_row(client, "FROM amounts | EVAL twice = amount * 2 | STATS SUM(twice)") == [19_200]
+    assert fetch_row(client, "FROM words | STATS COUNT(word)") == [1_010]
+    assert fetch_types(client, "codes", "code*") == {f"code{number}": ["text"] for number in range(12)}
+    terms = {"size": 0, "aggs": {"statuses": {"terms": {"field": "status"}}}}
+    buckets = client.fetch_json("POST /carts/_search", terms)["aggregations"]["statuses"]["buckets"]
+    assert buckets == [{"key": 200, "doc_count": 5_000}]
+
+
+def is_damaged_index_typed(client: Client) -> bool:
+    """`DAMAGED_KEY` holds its four lines with 0.5. Another line has 1."""
+    query = {"query": "FROM damaged | EVAL twice = retries * 2 | STATS SUM(twice)"}
+    response = client.send_request("POST /_query", query)
+    return response.status == 200 and response.parse_json()["values"] == [[6]]
+
+
+@pytest.mark.parametrize("version", [6, 7])
+def test_upgrade_types_each_field_by_all_segments_and_shards(version: int, tmp_path: Path) -> None:
+    """0.4.0 wrote version 6. 0.5.0 upgraded that to version 7 while `DAMAGED_KEY` was missing."""
+    objects, _ = read_fixture(FIXTURE_DIRECTORY / f"cases/sampled-fields-v{version}.zip")
+    with Cluster(tmp_path) as cluster:
+        upload_objects(cluster.start_blob_service(), objects)
+        cluster.start_nodes("coordinator")
+        for _ in range(2):
+            nodes = cluster.start_nodes("indexer", "searcher")
+            client = cluster.create_client(nodes[1])
+            client.wait_for_success("GET /_count")
+            check_sampled_fields(client)
+            assert is_damaged_index_typed(client)
+            cluster.stop_nodes(nodes, signal.SIGKILL)
+
+
+def test_upgrade_samples_an_object_once_it_is_restored(tmp_path: Path) -> None:
+    objects, _ = read_fixture(FIXTURE_DIRECTORY / "cases/sampled-fields-v6.zip")
+    missing_objects = {DAMAGED_KEY: objects.pop(DAMAGED_KEY)}
+    with Cluster(tmp_path) as cluster:
+        blob_service = cluster.start_blob_service()
+        upload_objects(blob_service, objects)
+        client = cluster.create_client(cluster.start_nodes("coordinator", "indexer", "searcher")[2])
+        client.wait_for_success("GET /damaged/_count")
+        assert not is_damaged_index_typed(client)
+        upload_objects(blob_service, missing_objects)
+        wait_until(lambda: is_damaged_index_typed(client), "the restored object is sampled")
+
+
+def test_upgrade_shortens_only_the_largest_tables_of_types(tmp_path: Path) -> None:
+    """0.5.0 stored 40 tables of 1 MB and that of `logs` on one shard. Every field has "1.10" and then 1.1."""
+    objects, _ = read_fixture(FIXTURE_DIRECTORY / "cases/large-tables-v7.zip")
+    with Cluster(tmp_path) as cluster:
+        upload_objects(cluster.start_blob_service(), objects)
+        cluster.start_nodes("coordinator")
+        for is_first_start in [True, False]:
+            nodes = cluster.start_nodes("indexer", "searcher")
+            client = cluster.create_client(nodes[1])
+            client.wait_for_success("GET /_count")
+            assert client.fetch_json("GET /_count")["count"] == 82
+            assert client.fetch_json("GET /logs/_count?q=field999:1.10")["count"] == 1
+            assert client.fetch_json("GET /wide-*/_count?q=version:1.10")["count"] == 40
+            assert ("lose their last paths" in nodes[0].log_path.read_text()) == is_first_start
+            assert cluster.stop_nodes(nodes) == [0, 0]
 
 
 def raise_version(content: bytes, magic: bytes) -> bytes:

@@ -80,7 +80,9 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
         node.wait_for_shard(request.shard).await?.expunge_deletes(&request.indexes).await
     });
     register_handler(node, server, |node, request: ChangeIndexesRequest| async move {
-        node.wait_for_shard(request.shard).await?.change_indexes(request).await
+        let shard = node.wait_for_shard(request.shard).await?;
+        shard.commit_detected_dates(&request.changes).await?;
+        shard.change_indexes(request).await
     });
     register_handler(node, server, |node, request: ExchangeKindsRequest| async move {
         node.wait_for_shard(request.shard).await?.answer_exchange(&request).await

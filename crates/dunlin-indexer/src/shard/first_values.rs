@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_core::{CpuPriority, IndexUuid, Result, SequenceNumber, Timestamp};
-use dunlin_schema::{FirstValues, Mapping};
+use dunlin_protocol::IndexChange;
+use dunlin_schema::{FirstValues, Mapping, PathRule, RuleEffect};
 use dunlin_segment::record_first_values;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -72,6 +73,14 @@ impl ValueRecorder {
             has_superseded_rows: records.iter().any(has_deletes),
         }))
     }
+}
+
+/// All that [`Mapping::find_detection_format`] reads.
+fn list_date_rules(mapping: &Mapping) -> impl Iterator<Item = &PathRule> {
+    mapping
+        .rules
+        .iter()
+        .filter(|rule| matches!(rule.effect, RuleEffect::Dates(_) | RuleEffect::DateDetection(_)))
 }
 
 impl RecordedValues {
@@ -171,6 +180,27 @@ impl Shard {
         };
         self.request_commit();
         self.wait_until(|| self.state.lock().table_work.confirmed_commit_count >= number).await
+    }
+
+    /// Call it before `changes` are logged. If they alter which strings are dates, it records and commits the kinds of the earlier rows,
+    /// which a later build or a replay would read with the new mapping.
+    pub(crate) async fn commit_detected_dates(&self, changes: &[IndexChange]) -> Result<()> {
+        let uuids = {
+            let state = self.state.lock();
+            let select_index = |change: &IndexChange| {
+                let IndexChange::Update(metadata) = change else { return None };
+                let settings = &state.get_writable_index(metadata.uuid)?.settings;
+                let is_affected = settings.version < metadata.version
+                    && !list_date_rules(&settings.mapping).eq(list_date_rules(&metadata.mapping));
+                is_affected.then_some(metadata.uuid)
+            };
+            Vec::from_iter(changes.iter().filter_map(select_index))
+        };
+        if uuids.is_empty() {
+            return Ok(());
+        }
+        self.scan_buffers(uuids.clone()).await?;
+        self.commit_tables(&uuids).await
     }
 
     /// Waits for what `TableStatus::blocks_views` of `uuids` stands for. A refresh may make it true again.

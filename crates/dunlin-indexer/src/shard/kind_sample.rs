@@ -75,8 +75,8 @@ impl Sample {
         self.unlisted_paths = UnlistedPaths::Any;
     }
 
-    /// Adds the sample to `table`, which is in the state `seeding`. A kind that a view may have had stays. If not all paths fit,
-    /// the most frequent do, and they displace those that release 0.5.0 chose by their names.
+    /// Adds the sample to `table`, which is in the state `seeding`. A kind that a view may have had stays, unless release 0.5.0
+    /// sampled it. If not all paths fit, the most frequent do, and they displace those that it chose by their names.
     pub(crate) fn extend_table(
         &self,
         table: &FirstValues,
@@ -90,8 +90,13 @@ impl Sample {
             let value = match self.paths.get(path).map(PathSample::create_value) {
                 None => known,
                 Some(sampled) if seeding == Seeding::Pending => known.merge_with(sampled),
+                // Release 0.5.0 sampled only the newest segments. Text fits every value, so only another choice can hide most.
                 Some(sampled) if lacks_counts => {
-                    FirstValue { kind: known.kind.combine_with_later(sampled.kind), ..sampled }
+                    let kind = match known.kind.first {
+                        ValueKind::Text => known.kind.combine_with_later(sampled.kind),
+                        _ => sampled.kind.combine_with_later(known.kind),
+                    };
+                    FirstValue { kind, ..sampled }
                 }
                 Some(sampled) => known.combine_with_later(sampled),
             };

@@ -355,3 +355,23 @@ async fn wide_indexes_of_one_tenant_use_only_its_share_of_memory() {
     assert!(write_wide_document(21, 7).await.count_path_bytes() <= 4_096);
     assert!(!write_wide_document(22, 8).await.is_truncated());
 }
+
+#[tokio::test(start_paused = true)]
+async fn string_is_read_with_the_date_template_of_its_arrival() {
+    for restarts_owner in [false, true] {
+        let config = IndexerConfig { commit_interval: Duration::from_secs(100), ..create_short_config() };
+        let (cluster, index) = (Cluster::start(1, 1, config).await, create_index(1, 1));
+        cluster.write_document(&index, create_put("", r#"{"early":"02.01.2026"}"#)).await.unwrap();
+        let template = r#"{"match_mapping_type":"date","mapping":{"type":"date","format":"dd.MM.yyyy"}}"#;
+        let source = format!(r#"{{"dynamic_templates":[{{"dates":{template}}}]}}"#);
+        let mapping = Arc::new(dunlin_schema::parse_mapping(source.as_bytes()).unwrap());
+        let index = Arc::new(IndexMetadata { version: 2, mapping, ..Arc::unwrap_or_clone(index) });
+        cluster.change_index(ShardId(1), IndexChange::Update(index.clone())).await;
+        cluster.write_document(&index, create_put("", r#"{"late":"02.01.2026"}"#)).await.unwrap();
+        if restarts_owner {
+            cluster.restart_all_nodes().await;
+        }
+        let expected = [("early".into(), ValueKind::Text), ("late".into(), ValueKind::FormattedDate)];
+        assert_eq!(list_kinds(&cluster, &index).await, expected);
+    }
+}

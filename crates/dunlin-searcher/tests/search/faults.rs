@@ -270,3 +270,27 @@ async fn fetch_on_a_second_replica_keeps_the_deadline_of_a_partial_search() {
         assert!(duration <= Duration::from_millis(2_120), "victim {victim}: {duration:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn partial_search_omits_the_rows_whose_type_an_unavailable_shard_may_decide() {
+    use dunlin_schema::{FirstValue, FirstValues, ValueKind};
+    for (provisional_path, omits_rows) in [("level", true), ("other", false)] {
+        let mut cluster = TestCluster::start(1, SearcherConfig::default()).await;
+        let (index, other_index) = (create_index(1, &[1, 2]), create_index(2, &[1]));
+        for index in [&index, &other_index] {
+            cluster.add_segment(index, 1, 100, Residence::OwnerAndStore).await;
+        }
+        let values = FirstValues::default()
+            .record_values([(provisional_path, FirstValue::from_arrival(ValueKind::Text, 1))]);
+        let values = values.record_values([("level", FirstValue::from_arrival(ValueKind::Text, 1))]);
+        let decisions =
+            values.convert_values(|path, value| (path != provisional_path).then_some(value)).decide_values();
+        let shard_ids = [1, 2].map(dunlin_core::ShardId);
+        cluster.owner.lock().shards.entry(shard_ids[0]).or_default().first_values =
+            Some(values.adopt_decisions(decisions.get_kinds()));
+        cluster.owner.lock().shards.entry(shard_ids[1]).or_default().is_unavailable = true;
+        let response = cluster.client.search(create_partial_call(&[&index, &other_index])).await.unwrap();
+        let expected = cluster.compute_answer(&[&other_index, &index][..2 - usize::from(omits_rows)]);
+        assert_eq!((read_answer(&response), response.failures.len()), (expected, 1));
+    }
+}

@@ -20,6 +20,8 @@ pub struct MockShard {
     /// Every state of each index's segment list. The version number is the position plus 1.
     pub history: BTreeMap<IndexUuid, Vec<Segments>>,
     pub is_unavailable: bool,
+    /// Of every index.
+    pub first_values: Option<dunlin_schema::FirstValues>,
 }
 
 #[derive(Default)]
@@ -75,7 +77,7 @@ impl MockShard {
             metadata_version: 1,
             version,
             segments,
-            first_values: None,
+            first_values: self.first_values.clone(),
             announced: self.announced.clone(),
         }
     }

@@ -347,6 +347,21 @@ async fn replaces_dynamic_templates(client: Client) {
     let mut mappings = create_mapping(&["host", "user"]);
     mappings["properties"] = json!({"labels": {"type": "flattened"}});
     create_index(&client, "replaced", mappings, &[json!({"host": "web 1", "labels": {"team": "a b"}})]).await;
+    // A refused update leaves no declaration of `host`, so that can still get another type.
+    let mut mappings = create_mapping(&["host"]);
+    mappings["properties"] = json!({"port": {"type": "long"}});
+    create_index(&client, "refused", mappings, &[json!({"host": "web 1"})]).await;
+    let update = json!({"dynamic_templates": [], "properties": {"port": {"type": "ip"}}});
+    client.assert_error("PUT /refused/_mapping", update, 400, "[port]").await;
+    client.fetch_json("PUT /refused/_mapping", json!({"properties": {"host": {"type": "text"}}})).await;
+    // A number stays undeclared when its template had no type.
+    let template = json!({"durations": {"match": "*_seconds", "mapping": {"coerce": true}}});
+    create_index(&client, "widened", json!({"dynamic_templates": [template]}), &[json!({"took_seconds": 1})])
+        .await;
+    client.fetch_json("PUT /widened/_mapping", create_mapping(&[])).await;
+    client.fetch_json("PUT /widened/_doc/1?refresh", json!({"took_seconds": 0.75})).await;
+    check_hits(&client, "widened", json!({"range": {"took_seconds": {"gt": 0.5, "lt": 1}}}), &[1]).await;
+
     client.fetch_json("PUT /replaced/_mapping", create_mapping(&[])).await;
     check_hits(&client, "replaced", json!({"match": {"host": "web"}}), &[]).await;
     check_hits(&client, "replaced", json!({"term": {"host": "web 1"}}), &[0]).await;
