@@ -30,7 +30,7 @@ Only the last was built. A node holds the JSON of all pipelines and compiles eac
 | Path | Decision |
 |---|---|
 | The `doc` of an update, which Elasticsearch does not process | It is processed. A plain run would fail on missing fields, and a `set` of a default would overwrite the stored value, so a processor skips a field that the update lacks. |
-| rsyslog's invalid lines, which are stored as text in `message` | Processing that wrapper defeats `remove: password`. Dropping the line hides the loss. Storing only the error lost text under pipelines that redact nothing. So a raw tab, the usual cause, is escaped and the line is processed; for the rest, `removal.rs` decides from the definitions whether any text could have been removed, and only then is the text left out. Skipping just the failed processor was rejected: a `gsub` that fails on an object would pass its secret. A line that becomes invalid after its pipelines is wrapped as processed. |
+| rsyslog's invalid lines, which are stored as text in `message` | Processing that wrapper defeats `remove: password`. Dropping the line hides the loss. Storing only the error lost text under pipelines that redact nothing. So a raw tab, the usual cause, is escaped and the line is processed; for the rest, `removal.rs` decides [what may be kept](write-outcomes.md). Skipping just the failed processor was rejected: a `gsub` that fails on an object would pass its secret. A line that becomes invalid after its pipelines is wrapped as processed. |
 | The batch of a node with an old entry | The shard refused its lines, but logged the batch's payload whole. The first test under load missed that, since its busy nodes had learned of each change before it was acknowledged. With an idle node it found the token in one log object. The shard now erases those lines from the payload. |
 | A repeated key | Its values are merged, so the processor sees all. |
 | `ignore_failure` on a `gsub` that reaches the step limit | A limit's error cannot be caught. |

@@ -396,3 +396,16 @@ async fn treats_an_equal_upsert_as_another_document(client: Client) {
     client.fetch_json("POST /incidents/_update/1?pipeline=defaults", update).await;
     assert_eq!(list_sources(&client, "incidents").await, json!([{"state": "resolved", "owner": "a"}]));
 }
+
+/// The bulk needs more than a tenant's share, and so does its last document alone.
+#[tokio::test]
+async fn stores_a_bulk_above_the_memory_share() {
+    let (_cluster, client) = start_cluster(&[("DUNLIN_MEMORY_LIMIT_MB", "1024")]).await;
+    put_pipeline(&client, "tag", json!([{"set": {"field": "team", "value": "a"}}])).await;
+    let (line, nested_arrays) =
+        (json!({"message": "a".repeat(180)}).to_string(), vec!["[[[[0]]]]"; 1_600_000].join(","));
+    let bulk =
+        create_bulk(&[&line]).repeat(150_000) + &create_bulk(&[&format!(r#"{{"a":[{nested_arrays}]}}"#)]);
+    client.fetch_json("POST /large/_bulk?pipeline=tag&filter_path=errors", bulk).await;
+    assert_eq!(client.count_documents("large").await, 150_000);
+}

@@ -198,3 +198,9 @@ fn stores_records_that_have_no_scope_logs() {
     let request = json!({"resourceLogs": [{"logRecords": [{}]}]});
     assert_eq!(convert_logs(request.to_string(), true), (vec![json!({"resource": {}})], 0));
 }
+
+#[test]
+fn damaged_object_gives_a_status_that_exporters_retry() {
+    let reply = create_error_reply(&HeaderMap::new(), format_error!(Corrupt, "the bundle is missing"));
+    assert_eq!(reply.status, StatusCode::SERVICE_UNAVAILABLE);
+}

@@ -1,0 +1,10 @@
+# `dunlin ingest` stored a bulk twice if a pipeline routed it to an alias or date math
+
+- **Found by** an independent model's test of 0.5.0: `ingest_retry_duplicates_routed_lines`.
+- **Symptom.** 200 documents for 100 lines, after a rollover or midnight between two attempts.
+- **Cause.** The pin covered only `--index`.
+- **Fix.** The first routed bulk stores nothing, and returns a signed pin of its time and its aliases' indexes. Pipelines see a pinned alias by its own name, which `write_index_pin` had replaced.
+- **Rejected** without a run: looking a retry's ids up in the alias's other indexes misses one that has left the alias.
+- **Cost.** A routed bulk is uploaded twice about every 10 s. Not measured.
+- **Limit.** A pin holds 5 KiB of names, about 100 aliases. Later ones are resolved for each attempt.
+- **Test.** `route_pin_fixes_the_indexes_that_a_pipeline_chooses`.
