@@ -22,6 +22,8 @@ async fn answers_ignore_layouts() {
 async fn write_segment(client: &Client, index: &str, documents: &[Value]) {
     let body: String = documents.iter().map(|document| format!("{{\"index\":{{}}}}\n{document}\n")).collect();
     assert_eq!(client.fetch_json(&format!("POST /{index}/_bulk?refresh"), body).await["errors"], false);
+    // A segment is built when it is first searched.
+    client.count_documents(index).await;
 }
 
 async fn count_matches(client: &Client, index: &str, query: &Value) -> Value {

@@ -13,11 +13,13 @@ use dunlin_searcher::SearcherConfig;
 use dunlin_segment::GroupLimits;
 use dunlin_store::MemoryBackend;
 use fastrand::Rng;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde_json::Value;
 use tokio::net::TcpListener;
 
 /// Far above any expected duration, so that a loaded machine fails no test.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_CORE_COUNT: usize = 4;
 
 pub struct Cluster {
     _nodes: Vec<(Node, ApiServer)>,
@@ -35,6 +37,17 @@ impl std::fmt::Display for Response {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(formatter, "{} {}", self.status, self.body)
     }
+}
+
+/// Restricts this thread, and those that it starts, to `MAX_CORE_COUNT` cores, since several paths depend on their number.
+pub fn limit_cores() {
+    let (allowed, mut selected) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    (0..CpuSet::MAX_CPU)
+        .rev()
+        .filter(|&core| allowed.is_set(core))
+        .take(MAX_CORE_COUNT)
+        .for_each(|core| selected.set(core));
+    sched_setaffinity(None, &selected).unwrap();
 }
 
 fn draw_indexer_config(random: &mut Rng) -> IndexerConfig {

@@ -22,6 +22,8 @@ use queries::{Generator, Request};
 use serde_json::{Value, json};
 
 const DEFAULT_SEEDS: std::ops::Range<u64> = 0..2;
+/// Builds race with searches, so further seeds run while a path is unused.
+const MAX_EXTRA_SEED_COUNT: usize = 4;
 const REQUEST_COUNT: usize = 300;
 /// Caches fill at the second run, and runs are indexed at the third.
 const REPETITION_COUNT: usize = 4;
@@ -198,19 +200,25 @@ fn answers_equal_a_row_scan_on_every_path() {
         let (start, end) = text.split_once("..").expect("DUNLIN_DIFFERENTIAL_SEEDS is START..END");
         start.parse().unwrap()..end.parse().unwrap()
     };
+    let list_unused =
+        || Vec::from_iter(Shortcut::ALL.iter().filter(|shortcut| shortcut.get_use_count() == 0));
+    let seeds = std::env::var("DUNLIN_DIFFERENTIAL_SEEDS").map_or(DEFAULT_SEEDS, parse_seeds);
+    let extra_seeds = (seeds.end..).take(MAX_EXTRA_SEED_COUNT).take_while(|_| !list_unused().is_empty());
     let mut difference_count = 0;
     Shortcut::enable_counting();
-    for seed in std::env::var("DUNLIN_DIFFERENTIAL_SEEDS").map_or(DEFAULT_SEEDS, parse_seeds) {
+    cluster::limit_cores();
+    for seed in seeds.chain(extra_seeds) {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().thread_stack_size(8 << 20).enable_all().build();
         let differences = runtime.unwrap().block_on(run_seed(seed));
         differences.iter().for_each(|difference| println!("seed {seed}: {difference}"));
+        println!("after seed {seed}, unused: {:?}", list_unused());
         difference_count += differences.len();
     }
-    let use_counts =
-        Vec::from_iter(Shortcut::ALL.iter().map(|shortcut| (shortcut, shortcut.get_use_count())));
-    println!("{use_counts:?}");
+    println!(
+        "{:?}",
+        Vec::from_iter(Shortcut::ALL.iter().map(|shortcut| (shortcut, shortcut.get_use_count())))
+    );
     assert_eq!(difference_count, 0, "answers differ from those of a row scan");
-    let unused = Vec::from_iter(use_counts.iter().filter(|(_, use_count)| *use_count == 0));
-    assert!(unused.is_empty(), "no request has reached {unused:?}");
+    assert!(list_unused().is_empty(), "no request has reached {:?}", list_unused());
 }
