@@ -30,11 +30,11 @@ Milliseconds for 500,000 lines on 4 shared cores, three alternating runs. The ne
 |---|---|
 | The searcher's test cluster, on a paused clock | Its mock owner has no first values or directories, and ES\|QL and the spellings of times need the API. |
 | Two clusters | Twice the writes, and their ties and merges differ. |
-| Five production nodes in one process, whose indexer sends every search as a row scan | Chosen. A seed takes 8 to 13 s on 4 cores, for 600 requests that each run four times. |
+| Five production nodes in one process, whose indexer sends every search as a row scan | Chosen. A seed takes 8 to 18 s on 4 cores, for 600 requests that each run four times. |
 
 `Shortcut` lists the paths. The test fails if one was never taken, or if the row scan took one. ES|QL's reference has `LIMIT 10000` before its stages, which prevents every pushdown.
 
 - With the letter pairs' fix undone, its two default seeds had 32 differences.
 - Its first 10 seeds found three known faults of ES|QL's pushdown. 120 further seeds found one more bug (`bugs/invalid-inner-aggregation-gets-200.md`), five times.
-- Wrong guess: bulks that span 150 s reached no run, since their merges exceeded a member's 5 minutes. The counters showed it.
+- Half of the seeds reached no run, as the counters showed. Smaller merges did not help: an index that is not searched gets one segment for many bulks, which spanned over a member's 5 minutes. A count now follows each bulk.
 - It has no faults and no generated ids, and forces no restart of a search that turns out heavy.

@@ -55,10 +55,10 @@ fn draw_indexer_config(random: &mut Rng) -> IndexerConfig {
         refresh_interval: Duration::from_millis(50),
         commit_interval: Duration::from_millis(random.u64(300..1_500)),
         maintenance_interval: Duration::from_millis(300),
-        max_merge_bytes: random.u64(48 << 10..192 << 10),
+        max_merge_bytes: random.u64(32 << 10..160 << 10),
         group_limits: GroupLimits {
-            max_rows: random.u32(100..500),
-            chunk_bytes: random.usize(2 << 10..16 << 10),
+            max_rows: random.u32(40..160),
+            chunk_bytes: random.usize(1 << 10..6 << 10),
             ..GroupLimits::default()
         },
         min_directory_segment_count: random.usize(2..5),

@@ -286,6 +286,8 @@ impl Corpus {
             let response =
                 cluster.send_to_scanner("/_bulk?refresh=true&filter_path=errors,items.*.error", &body).await;
             assert!(response.body["errors"] == false, "{:.2000}", response.to_string());
+            // Without a search, one segment would have the rows of many bulks, and span too long to join a run.
+            assert_eq!(cluster.send_to_scanner("/*/_count", &json!({})).await.status, 200);
         }
     }
 

@@ -267,6 +267,11 @@ impl<'a> Generator<'a> {
         if !matches!(self.target, "*" | "filtered") && self.draw_percent(20) {
             return self.generate_esql_request();
         }
+        // A ranked search for few hits skips row groups by their best score.
+        if self.draw_percent(6) {
+            let body = json!({"query": {"match": {"message": self.choose(&WORDS)}}, "size": self.choose(&[1, 3]), "_source": false});
+            return Request { path: format!("/{}/_search", self.target), reference_body: body.clone(), body };
+        }
         // Dashboards have the shapes that runs, projections and stored counts answer.
         let is_dashboard = self.draw_percent(35);
         let mut filter =
