@@ -67,6 +67,8 @@ pub struct PipelineRunner<'a> {
     arena: Bump,
     captures: Captures,
     step_count: usize,
+    /// `Document::uncopied_fields` of the partial document's earlier pipelines.
+    uncopied_fields: Vec<String>,
 }
 
 /// Why the remaining processors do not run.
@@ -97,10 +99,16 @@ struct Execution<'a> {
 impl<'a> PipelineRunner<'a> {
     /// `pipelines` are those that the `pipeline` processor can call.
     pub fn new(pipelines: &'a PipelineSet, now: Timestamp) -> Self {
-        let (timestamp, current_year, arena, captures, step_count) = Default::default();
-        let mut runner = Self { pipelines, timestamp, current_year, arena, captures, step_count };
+        let (timestamp, current_year, arena, captures, step_count, uncopied_fields) = Default::default();
+        let mut runner =
+            Self { pipelines, timestamp, current_year, arena, captures, step_count, uncopied_fields };
         runner.set_time(now);
         runner
+    }
+
+    /// Until the next call, all runs on a partial document are for the same one.
+    pub fn start_document(&mut self) {
+        self.uncopied_fields.clear();
     }
 
     /// Sets the time of ingestion.
@@ -179,7 +187,12 @@ impl<'a> PipelineRunner<'a> {
             captures: &mut self.captures,
             current_year: self.current_year,
             is_partial: kind != DocumentKind::Whole,
-            uncopied_fields: Vec::new(),
+            uncopied_fields: match kind {
+                DocumentKind::Partial => {
+                    self.uncopied_fields.drain(..).map(|name| &*arena.alloc_str(&name)).collect()
+                }
+                _ => Vec::new(),
+            },
             is_source_changed: false,
             added_bytes: 0,
         };
@@ -204,6 +217,7 @@ impl<'a> PipelineRunner<'a> {
                 Err(error.add_context(format_args!("processor [{type_name}]{tag}")))
             }
         };
+        self.uncopied_fields.extend(execution.document.uncopied_fields.iter().map(|&name| name.to_owned()));
         self.step_count += budget.get_step_count();
         result
     }

@@ -35,6 +35,7 @@ impl StepRunner<'_> {
         target_name: &str,
         settings: Option<IndexPipelines>,
     ) -> Result<()> {
+        self.runner.start_document();
         while staged.is_pending() && staged.new_target.is_none() {
             let step = staged.step.clone();
             let (name, next_step) = match (&step, settings) {

@@ -62,6 +62,7 @@ async fn write_outcomes() {
         applies_requirements_to_a_routed_name,
         lifts_the_step_limit_for_a_sender_that_cannot_split,
         separates_tenants,
+        refuses_an_update_that_two_pipelines_would_erase,
         reads_what_rsyslog_does_not_escape,
         treats_an_equal_upsert_as_another_document,
         separates_a_tenant_from_services_with_its_name,
@@ -395,6 +396,22 @@ async fn treats_an_equal_upsert_as_another_document(client: Client) {
     let update = json!({"doc": {"owner": "a"}, "upsert": {"owner": "a"}});
     client.fetch_json("POST /incidents/_update/1?pipeline=defaults", update).await;
     assert_eq!(list_sources(&client, "incidents").await, json!([{"state": "resolved", "owner": "a"}]));
+}
+
+async fn refuses_an_update_that_two_pipelines_would_erase(client: Client) {
+    put_pipeline(&client, "history", json!([{"append": {"field": "history", "copy_from": "note"}}])).await;
+    put_pipeline(&client, "no-note", json!([{"remove": {"field": "note"}}])).await;
+    client
+        .fetch_json(
+            "PUT /notes",
+            json!({"settings": {"default_pipeline": "history", "final_pipeline": "no-note"}}),
+        )
+        .await;
+    client.fetch_json("PUT /notes/_doc/1", json!({"note": "a"})).await;
+    let format_update =
+        |document| format!("{}\n{}\n", json!({"update": {"_id": "1"}}), json!({"doc": document}));
+    let bulk = [json!({"note": "b"}), json!({"note": "b", "history": ["a"]})].map(format_update).concat();
+    assert_eq!(list_item_statuses(&client.fetch_json("POST /notes/_bulk", bulk).await), json!([400, 200]));
 }
 
 /// The bulk needs more than a tenant's share, and so does its last document alone.
