@@ -40,6 +40,7 @@ use self::tree::{TreeNode, list_counting_members};
 const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const FIRST_TABLE_TIMEOUT: Duration = Duration::from_secs(1);
+const FINAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(6);
 const FINAL_UPLOAD_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone)]
@@ -113,7 +114,11 @@ impl UsageService {
     pub async fn upload_final_batches(&self, has_joined: bool) -> Result<()> {
         let TreeNode { environment, membership, local } = &*self.node;
         let batches = local.lock().seal_final_batches(environment);
-        if batches.is_empty() && !has_joined {
+        // The start-up checks may not have enabled the store of `usage/` yet.
+        let flush = FlushRequest(vec![membership.get_node_id()]);
+        if !has_joined
+            && (batches.is_empty() || self.call_collector(&flush, FINAL_FLUSH_TIMEOUT).await.is_ok())
+        {
             return Ok(());
         }
         let key = layout::format_final_usage_key(membership.get_node_id());

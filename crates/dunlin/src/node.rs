@@ -187,27 +187,31 @@ pub async fn run_node(mut arguments: NodeArguments) -> Result<()> {
     );
     tracing::info!(role = ?arguments.role, id = %node.get_membership().get_node_id(), %listen_address, "started");
 
-    tokio::select! {
+    let was_ready = tokio::select! {
         cause = node.wait_for_bucket_replacement() => return Err(restart_process(cause)),
-        result = node.join_cluster() => result?,
-        () = shutdown.wait_for_signal() => {
-            node.leave_cluster().await;
-            return Ok(());
+        result = node.join_cluster() => result.map(|()| true)?,
+        () = shutdown.wait_for_signal() => false,
+    };
+    if was_ready {
+        api.set_ready(true);
+        tracing::info!("ready");
+        tokio::select! {
+            cause = node.wait_for_bucket_replacement() => return Err(restart_process(cause)),
+            () = shutdown.wait_for_signal() => {}
         }
     }
-    api.set_ready(true);
-    tracing::info!("ready");
-    tokio::select! {
-        cause = node.wait_for_bucket_replacement() => return Err(restart_process(cause)),
-        () = shutdown.wait_for_signal() => {}
-    }
 
+    // The API serves requests before the node is ready, and their usage must be counted.
     tracing::info!("draining");
     api.set_ready(false);
     let drain_deadline = tokio::time::Instant::now() + DEREGISTRATION_DELAY + HTTP_DRAIN_TIMEOUT;
-    let drain_work = tokio::time::timeout(WORK_DRAIN_TIMEOUT, node.drain_work());
+    let drain_work = tokio::time::timeout(WORK_DRAIN_TIMEOUT, async {
+        if was_ready {
+            node.drain_work().await;
+        }
+    });
     let drain_http = async {
-        if node.get_clients().is_some() {
+        if was_ready && node.get_clients().is_some() {
             tokio::time::sleep(DEREGISTRATION_DELAY).await;
         }
         tokio::time::timeout(HTTP_DRAIN_TIMEOUT, api.shut_down()).await
