@@ -12,10 +12,27 @@ use crate::writer::Stream;
 /// Between passes. It exceeds the timeout of a small upload, so the last pass also finds uploads that landed late.
 const PASS_INTERVAL: Duration = Duration::from_secs(12);
 /// Each deleted slot is listed by this many further passes, since a versioned bucket is slow to list past delete
-/// markers. An upload that lands later still is deleted with its stream.
+/// markers. An upload that lands later still is deleted after a full listing.
 const RELISTING_PASS_COUNT: usize = 10;
+const FULL_LISTING_INTERVAL: Duration = Duration::from_secs(150);
 
 pub(crate) async fn run_truncation(stream: &Stream) {
+    futures::join!(run_signalled_passes(stream), run_full_passes(stream));
+}
+
+async fn run_full_passes(stream: &Stream) {
+    loop {
+        stream.environment.sleep(FULL_LISTING_INTERVAL).await;
+        let truncated_slot = stream.state.lock().truncated_slot;
+        if truncated_slot > 0
+            && let Err(error) = delete_below(stream, 0, truncated_slot).await
+        {
+            tracing::info!(stream = %stream.id, %error, "cannot delete late uploads of the log");
+        }
+    }
+}
+
+async fn run_signalled_passes(stream: &Stream) {
     // The truncated slots of the last passes, oldest first.
     let mut earlier_slots = [0; RELISTING_PASS_COUNT + 1];
     loop {
