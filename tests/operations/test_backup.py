@@ -185,6 +185,73 @@ def test_move_with_nodes_left_on_the_retired_store(cluster: Cluster) -> None:
     assert list_keys(cluster, "empty") == []
 
 
+def test_every_node_left_running_through_the_move_of_one_store_exits(cluster: Cluster) -> None:
+    select_prefix(cluster, "old", "record")
+    old_nodes = cluster.start_nodes(*ROLES)
+    write_document(cluster, old_nodes[1], "logs-a", "first")
+    assert list_keys(cluster, "record/meta/coordinator")
+    send_signal(old_nodes, signal.SIGSTOP)
+    assert cluster.run_command("retire").returncode == 0
+    copy_objects(cluster, "old", "new")
+    select_prefix(cluster, "new", "record")
+    assert cluster.run_command("activate").returncode == 0
+    send_signal(old_nodes, signal.SIGCONT)
+    assert [node.process.wait(TIMEOUT_SECONDS) for node in old_nodes] == [1, 1, 1]
+    wait_for_log(old_nodes, "URL 1 of --store is an outdated copy")
+    assert search_ids(cluster, cluster.start_nodes(*ROLES)[2]) == ["first"]
+
+
+def test_activate_refuses_an_early_or_incomplete_copy(cluster: Cluster) -> None:
+    select_prefix(cluster, "old")
+    nodes = cluster.start_nodes(*ROLES)
+    write_document(cluster, nodes[1], "logs-a", "first")
+    stop_cluster(cluster, nodes)
+    # The dates of objects have a resolution of one second.
+    time.sleep(1)
+    copy_objects(cluster, "old", "early")
+    assert cluster.run_command("retire").returncode == 0
+    copy_objects(cluster, "old", "new")
+    select_prefix(cluster, "early")
+    assert "is a copy without [meta/retired]" in cluster.run_command("activate").stderr
+    select_prefix(cluster, "new")
+    delete_objects(cluster, "new/data-")
+    assert "stays retired" in cluster.run_command("activate").stderr
+    assert list_keys(cluster, "new/meta/retired")
+    assert cluster.run_command("activate", "--skip-verify").returncode == 0
+    assert cluster.run_command("activate").returncode == 0
+
+
+def test_move_of_three_stores_without_ids(cluster: Cluster) -> None:
+    prefixes = ("first", "second", "third")
+    select_prefix(cluster, *prefixes)
+    nodes = cluster.start_nodes(*ROLES)
+    write_document(cluster, nodes[1], "logs-a", "first")
+    stop_cluster(cluster, nodes)
+    # Releases up to 0.3.0 write none of these.
+    for prefix in prefixes:
+        for key_prefix in ("store-", "generations/", "origin"):
+            delete_objects(cluster, f"{prefix}/meta/{key_prefix}")
+    assert [cluster.run_command(name).returncode for name in ("retire", "activate", "verify")] == [0, 0, 0]
+    assert search_ids(cluster, cluster.start_nodes(*ROLES)[2]) == ["first"]
+
+
+def test_second_cluster_cannot_share_a_store(cluster: Cluster) -> None:
+    select_prefix(cluster, "shared", "record")
+    nodes = cluster.start_nodes(*ROLES)
+    write_document(cluster, nodes[1], "logs-a", "first")
+    copy_objects(cluster, "record", "copy")
+    for prefixes in (("shared", "empty"), ("empty", "shared"), ("shared",)):
+        select_prefix(cluster, *prefixes)
+        wait_for_log([*map(cluster.spawn_node, ROLES)], "--store must list the cluster's stores")
+    stop_cluster(cluster, nodes)
+    select_prefix(cluster, "shared", "copy")
+    wait_for_log(
+        [*map(cluster.spawn_node, ("coordinator", "searcher"))], "URL 2 of --store is an outdated copy"
+    )
+    select_prefix(cluster, "shared", "record")
+    assert search_ids(cluster, cluster.start_nodes(*ROLES)[2]) == ["first"]
+
+
 def test_copy_of_a_running_cluster_is_another_cluster(cluster: Cluster) -> None:
     source_nodes = start_cluster_with_backup(cluster)
     # The pause makes the copy consistent. The coordinator that its leader record names keeps running.

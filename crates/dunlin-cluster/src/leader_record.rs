@@ -119,6 +119,30 @@ impl LeaderRecord {
         Ok(vec![LEADER_RECORD_FORMAT.encode_record(self)?.into()])
     }
 
+    /// The successor of the stored record `bytes` that descends from no record. It has the same format version, so the
+    /// release that wrote `bytes` still reads it. `None` if `bytes` are damaged, or have a version before 3.
+    pub fn encode_restart(bytes: &[u8]) -> Result<Option<Vec<Bytes>>> {
+        for version in 3..=LEADER_RECORD_FORMAT.version {
+            let format = RecordFormat { version, ..LEADER_RECORD_FORMAT };
+            if let Ok(record) = format.decode_record::<Self>(bytes) {
+                return Ok(Some(vec![format.encode_record(&record.restart_history())?.into()]));
+            }
+        }
+        Ok(None)
+    }
+
+    /// A resigned successor that descends from no record.
+    pub fn restart_history(mut self) -> Self {
+        (self.location.term, self.counter) = (self.location.term + 1, self.counter + 1);
+        Self { is_resigned: true, earlier_terms: Vec::new(), ..self }
+    }
+
+    /// Whether every node that knows `version`, or an earlier write, diverges when it reads this record.
+    pub fn has_restarted_since(&self, version: RecordVersion) -> bool {
+        // A full list may have dropped the term of `version`.
+        !self.descends_from(version) && self.earlier_terms.len() < MAX_EARLIER_TERM_COUNT
+    }
+
     pub fn get_version(&self) -> RecordVersion {
         RecordVersion { term: self.location.term, counter: self.counter, leader: self.leader }
     }

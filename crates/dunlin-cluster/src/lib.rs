@@ -19,7 +19,7 @@ mod update_log;
 pub use assignment::*;
 pub use coordinator::{Coordinator, CoordinatorConfig};
 pub use demand::{Demand, DemandMeter, DemandMeters};
-pub use lineage::Lineage;
+pub use lineage::{Lineage, restart_all_nodes};
 pub use membership::{Membership, MembershipConfig};
 pub use rpc::*;
 pub use state::*;

@@ -9,13 +9,32 @@ mod guarded_backend;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use dunlin_core::codec::RecordFormat;
 use dunlin_core::{Error, Result, format_error};
-use dunlin_store::layout::COORDINATOR_KEY;
-use dunlin_store::{ETag, ReadOptions, Store, StoredObject};
+use dunlin_store::layout::{self, COORDINATOR_KEY};
+use dunlin_store::{CreateOutcome, ETag, ReadOptions, Store, StoredObject, SwapOutcome};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::leader_record::{LeaderRecord, RecordVersion};
+
+const RESTART_MARKER_FORMAT: RecordFormat =
+    RecordFormat { name: "restart marker", magic: *b"DLRS", version: 1 };
+
+/// As [`Lineage::restart_history`], for a process that is no node. It does not upgrade the record, and leaves a missing
+/// or damaged one as it is, since no node can follow that.
+pub async fn restart_all_nodes(store: &Store) -> Result<()> {
+    let mut current = store.get_object(COORDINATOR_KEY).await?;
+    while let Some(stored) = current
+        && let Some(record) = LeaderRecord::encode_restart(&stored.bytes)?
+    {
+        current = match store.compare_and_swap(COORDINATOR_KEY, Some(stored.etag), record).await? {
+            SwapOutcome::Swapped(_) => None,
+            SwapOutcome::Conflict(current) => current,
+        };
+    }
+    Ok(())
+}
 
 /// Clones share their state. A node has one.
 #[derive(Clone, Debug, Default)]
@@ -105,17 +124,39 @@ impl Lineage {
     /// other object to be older than the cluster has seen. Returns the divergence, or a failure of the store.
     pub async fn restart_history(&self, store: &Store) -> Error {
         let replace_record = async {
-            let (mut record, etag) = self
+            let (record, etag) = self
                 .read_record(store)
                 .await?
                 .ok_or_else(|| format_error!(Unavailable, "[{COORDINATOR_KEY}] does not exist"))?;
-            (record.location.term, record.counter) = (record.location.term + 1, record.counter + 1);
-            (record.is_resigned, record.earlier_terms) = (true, Vec::new());
-            store.compare_and_swap(COORDINATOR_KEY, Some(etag), record.encode()?).await?;
+            store.compare_and_swap(COORDINATOR_KEY, Some(etag), record.restart_history().encode()?).await?;
             self.read_record(store).await?;
             Ok(format_error!(Unavailable, "the leader renewed [{COORDINATOR_KEY}] during its replacement"))
         };
         replace_record.await.unwrap_or_else(|error| error)
+    }
+
+    /// Succeeds if the history has restarted since the first call of any node with `cause`. Otherwise it fails as
+    /// [`Self::restart_history`] does. The caller's evidence of a loss outlasts the restart, so that first call stores the
+    /// record's version, which tells later calls whether the restart has taken place.
+    pub async fn restart_history_once(&self, store: &Store, cause: &str) -> Result<()> {
+        let Some((record, _)) = self.read_record(store).await? else { return Ok(()) };
+        let key = layout::format_restart_marker_key(cause);
+        let marker = RESTART_MARKER_FORMAT.encode_record(&record.get_version())?;
+        if let CreateOutcome::AlreadyExists(marker) = store.put_if_absent(&key, vec![marker.into()]).await? {
+            let version =
+                RESTART_MARKER_FORMAT.decode_record(&marker).map_err(|error| error.add_context(&key))?;
+            // The marker may be newer than `record`.
+            if self.read_record(store).await?.is_none_or(|(record, _)| record.has_restarted_since(version)) {
+                return Ok(());
+            }
+        }
+        tracing::error!(cause, "data that nodes may have cached was given up, so every node restarts");
+        Err(self.restart_history(store).await)
+    }
+
+    /// Fails if this node has diverged from the record in `store`.
+    pub async fn check_history(&self, store: &Store) -> Result<()> {
+        self.read_record(store).await.map(drop)
     }
 
     /// Makes this node alone diverge. It is for a caller that has found one of its stores not to be the cluster's.

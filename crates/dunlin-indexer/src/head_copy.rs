@@ -16,11 +16,14 @@ use dunlin_store::{ETag, ReadOptions, Store, SwapOutcome};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::abandoned_data::check_uncopied_head;
 use crate::format::head::Head;
 use crate::node::Node;
 
 /// A head that follows a copy without a swap skips this many counts, since the copy of an overwritten head may be late.
-const SKIPPED_SWAP_COUNT: u64 = 1_024;
+pub(crate) const SKIPPED_SWAP_COUNT: u64 = 1_024;
+/// A takeover lists the copies from this many swaps before its head, since the last ones may not have been copied.
+const RECENT_SWAP_COUNT: u64 = 8;
 
 /// `content` is the encoding of `head`, and must have been stored as the shard's head.
 pub(crate) async fn write_head_copy(node: &Node, head: &Head, content: Bytes) {
@@ -144,15 +147,39 @@ pub(crate) async fn find_initial_swap_count(store: &Store, shard: ShardId) -> Re
 
 /// The newest copy, if it is newer than `head`. Either `head` has been swapped since it was read, or it was restored.
 pub(crate) async fn read_newer_copy(store: &Store, head: &Head) -> Result<Option<Head>> {
+    Ok(match compare_with_copies(store, head).await? {
+        NewestCopy::Newer(copy) => Some(*copy),
+        NewestCopy::Recent | NewestCopy::OlderOrMissing => None,
+    })
+}
+
+pub(crate) async fn has_head_copy(store: &Store, shard: ShardId) -> Result<bool> {
+    Ok(!list_swap_counts(store, shard, 0).await?.is_empty())
+}
+
+enum NewestCopy {
+    OlderOrMissing,
+    /// The head's own, or one of the `RECENT_SWAP_COUNT` before it.
+    Recent,
+    Newer(Box<Head>),
+}
+
+async fn compare_with_copies(store: &Store, head: &Head) -> Result<NewestCopy> {
     let mut missing_key = None;
     loop {
-        let Some(swap_count) = list_swap_counts(store, head.shard, head.swap_count).await?.pop() else {
-            return Ok(None);
-        };
+        let swap_count =
+            match list_swap_counts(store, head.shard, head.swap_count.saturating_sub(RECENT_SWAP_COUNT))
+                .await?
+                .pop()
+            {
+                None => return Ok(NewestCopy::OlderOrMissing),
+                Some(swap_count) if swap_count <= head.swap_count => return Ok(NewestCopy::Recent),
+                Some(swap_count) => swap_count,
+            };
         let key = layout::format_head_copy_key(head.shard, swap_count);
         if let Some(stored) = store.get_object(&key).await? {
             return Head::decode(head.shard, Some(&stored.bytes))
-                .map(Some)
+                .map(|copy| NewestCopy::Newer(Box::new(copy)))
                 .map_err(|error| error.add_context(key));
         }
         // The owner deletes a copy once it has written a newer one.
@@ -173,10 +200,14 @@ pub(crate) fn create_older_head_error(copy: &Head) -> Error {
 }
 
 /// Replaces the head, if it still is `head` with `etag`, by a newer copy. Returns whether there is such a copy.
-/// Fails unless that copy is known to descend from `head`.
+/// Fails unless that copy is known to descend from `head`, or if every node must first restart.
 pub(crate) async fn repair_head(node: &Node, head: &Head, etag: Option<&ETag>) -> Result<bool> {
     let Some(etag) = etag else { return Ok(false) };
-    let Some(mut copy) = read_newer_copy(&node.store, head).await? else { return Ok(false) };
+    let mut copy = match compare_with_copies(&node.store, head).await? {
+        NewestCopy::OlderOrMissing => return check_uncopied_head(node, head, etag).await.map(|()| false),
+        NewestCopy::Recent => return Ok(false),
+        NewestCopy::Newer(copy) => copy,
+    };
     let served_epoch = node.membership.get_state().shard_epochs.get(&head.shard).copied();
     let is_unupgraded = head.pre_upgrade_epoch == head.epoch && served_epoch <= Some(copy.pre_upgrade_epoch);
     if is_unupgraded || head.pre_upgrade_epoch > copy.pre_upgrade_epoch {

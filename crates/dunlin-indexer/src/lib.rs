@@ -8,6 +8,7 @@
 //! committed and released. A node therefore gives up a shard in only two ways: it releases the shard, or it
 //! ends its stream and with it all its shards.
 
+mod abandoned_data;
 mod accounting;
 mod admission;
 mod assignment;

@@ -2,16 +2,21 @@
 //!
 //! Invariant: an indexer reads the retirement marker after its stream's first slot, and before any head names that stream.
 //! A retirement writes the marker, and then fences every stream. So each stream is either fenced or never used.
+//!
+//! If only some stores move, the old and the new `--store` share the marker, and an activation deletes it for both. So
+//! it first restarts the history: every node that has run before it restarts, and its start-up checks refuse the old list.
 
 use std::collections::BTreeSet;
 
+use dunlin_cluster::restart_all_nodes;
 use dunlin_core::{Environment, ErrorKind, Result, ShardId, StreamId, format_error};
 use dunlin_log::{fence_stream, is_stream_fenced, list_streams};
-use dunlin_store::layout::RETIREMENT_KEY;
-use dunlin_store::{ReadOptions, Store, StoreGenerations};
+use dunlin_store::layout::{self, RETIREMENT_KEY};
+use dunlin_store::{ReadOptions, Store, StoreGenerations, SwapOutcome};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::format::head::{Head, read_each_head};
+use crate::format::head::{CONCURRENT_READ_COUNT, Head, has_current_format, read_each_head};
+use crate::head_copy::SKIPPED_SWAP_COUNT;
 use crate::node::Node;
 
 const CONCURRENT_STREAM_COUNT: usize = 16;
@@ -39,6 +44,10 @@ pub(crate) async fn approve_stream(node: &Node, stream: StreamId) -> Result<()> 
                 node.membership.get_lineage().record_divergence(error.clone());
             }
         })?;
+        // The marker may have been deleted by the activation of another list of stores.
+        if node.store.list_store_backends().len() > 1 {
+            node.membership.get_lineage().check_history(&node.store).await?;
+        }
         *approved_stream = Some(stream);
     }
     Ok(())
@@ -65,11 +74,35 @@ pub async fn retire_store(environment: &Environment, store: &Store) -> Result<()
             .extend(listings.filter(|listing| listing.data_object_count > 0).map(|listing| listing.stream));
         streams.retain(|&stream| fenced_streams.insert(stream));
         if streams.is_empty() {
-            return Ok(());
+            break;
         }
         let fences = stream::iter(streams).map(|stream| fence_stream(environment, store, stream));
         fences.buffer_unordered(CONCURRENT_STREAM_COUNT).try_collect::<Vec<_>>().await?;
     }
+    // Nodes that start no stream would not read the marker.
+    restart_all_nodes(store).await?;
+    let swaps =
+        stream::iter(read_intact_heads(store).await?).map(|head| cancel_pending_swaps(store, head.shard));
+    swaps.buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await
+}
+
+/// Changes the ETag of a head that has an owner. Its delayed commit could otherwise reach a store that is not moved, and
+/// reference a bundle that it has uploaded to another after the copy. A head of an earlier format is not upgraded.
+async fn cancel_pending_swaps(store: &Store, shard: ShardId) -> Result<()> {
+    let key = layout::format_head_key(shard);
+    let mut current = store.get_object(&key).await?;
+    while let Some(stored) = current
+        && has_current_format(shard, &stored.bytes)
+        && let Ok(mut head) = Head::decode(shard, Some(&stored.bytes))
+        && !head.streams.is_empty()
+    {
+        head.swap_count += SKIPPED_SWAP_COUNT;
+        current = match store.compare_and_swap(&key, Some(stored.etag), vec![head.encode()?]).await? {
+            SwapOutcome::Swapped(_) => None,
+            SwapOutcome::Conflict(current) => current,
+        };
+    }
+    Ok(())
 }
 
 /// The shards whose head names a stream that does not end in fences. A copy can lack the newest slots of such a stream
@@ -93,10 +126,12 @@ pub async fn activate_store(environment: &Environment, store: &Store) -> Result<
              `dunlin retire` on the original until it succeeds, and then repeat the copy"
         ));
     }
-    // If the store of `meta/` was not moved, this keeps a paused indexer from using the original of another.
+    // If the store of `meta/` was not moved, this keeps nodes from starting with the original of another.
     let generations = StoreGenerations::new(environment, &**store.get_backend());
-    for index in generations.list_indexes() {
+    for index in generations.list_identified_indexes().await? {
         generations.advance_generation(index).await?;
     }
+    restart_all_nodes(store).await?;
+    store.record_origin().await?;
     store.delete_objects(&[RETIREMENT_KEY.to_owned()]).await
 }

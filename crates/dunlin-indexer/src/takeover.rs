@@ -15,9 +15,10 @@ use dunlin_core::limits::{ACKNOWLEDGEMENT_LEASE, CLOCK_DRIFT_FACTOR, OWNERSHIP_L
 use dunlin_core::{CpuPriority, Epoch, MonotonicTime, NodeId, Result, ShardId, TaskGuard, format_error};
 use dunlin_log::{LogRecord, LogWriter, ReplayTarget, StreamReplay};
 use dunlin_store::{ETag, ReadOptions, SwapOutcome, layout};
-use futures::future::{join_all, select_all, try_join_all, try_join3};
+use futures::future::{join_all, select_all, try_join, try_join_all, try_join3};
 use futures::stream::{FuturesUnordered, StreamExt};
 
+use crate::abandoned_data::{check_emptied_stream, check_missing_head};
 use crate::admission::{INDEX_WRITES_BYTES, OPERATION_BYTES};
 use crate::format::checkpoint::{StoredCheckpoint, fetch_checkpoints};
 use crate::format::head::{Head, StreamReference};
@@ -186,7 +187,11 @@ async fn read_head(node: &Node, shard: ShardId, is_duplicated: bool) -> Result<O
     let mut head = Head::decode(shard, stored.as_ref().map(|stored| &stored.bytes))?;
     let etag = stored.map(|stored| stored.etag);
     if etag.is_none() {
-        head.swap_count = find_initial_swap_count(&node.store, shard).await?;
+        let (store, marker_key) = (&node.store, layout::format_claim_key(shard));
+        let (swap_count, marker) =
+            try_join(find_initial_swap_count(store, shard), store.get_object(&marker_key)).await?;
+        check_missing_head(node, shard, swap_count, marker.map(|marker| marker.last_modified)).await?;
+        head.swap_count = swap_count;
     }
     // The nodes have cached views and catalog entries that this head's history lacks.
     if head.epoch < served_epoch && !repair_head(node, &head, etag.as_ref()).await? {
@@ -364,17 +369,12 @@ impl Takeover {
             Err(error) if !error.kind.is_transient() && is_head_outdated().await => return Ok(None),
             result => result?,
         };
-        let served_epoch = node.membership.get_state().shard_epochs.get(&shard).copied();
-        // As in `read_head`, the nodes have cached what the log held. The restart clears `served_epoch`, and the
-        // next owner's stream is not emptied.
-        let is_served_log_lost = (head.streams.iter().zip(&recoveries))
-            .any(|(reference, recovery)| recovery.is_emptied && Some(reference.epoch) == served_epoch);
-        if is_served_log_lost {
+        for (reference, _) in head.streams.iter().zip(&recoveries).filter(|(_, recovery)| recovery.is_emptied)
+        {
             if !is_head_current().await? {
                 return Ok(None);
             }
-            tracing::error!(%shard, "the log of a shard was given up");
-            return Err(node.membership.get_lineage().restart_history(&node.store).await);
+            check_emptied_stream(&node, shard, reference).await?;
         }
         let replay_time = node.get_time();
         let sealed_time = recoveries.iter().map(|recovery| recovery.sealed_time).max();

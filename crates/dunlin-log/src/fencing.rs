@@ -7,7 +7,7 @@ use std::time::Duration;
 use dunlin_core::{Environment, MonotonicTime, Result, StreamId, format_error};
 use dunlin_store::layout::{self, ParsedKey};
 use dunlin_store::{CreateOutcome, Store};
-use futures::future::{select_ok, try_join_all};
+use futures::future::{select_ok, try_join, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 
 use crate::WINDOW;
@@ -186,7 +186,15 @@ async fn put_fence(store: &Store, stream: StreamId, slot: u64) -> Result<(u64, u
 /// Deletes the stream's data objects. The caller must have read every head after `fenced` was obtained, and
 /// found that none names the stream.
 pub async fn sweep_stream(store: &Store, fenced: &FencedStream) -> Result<()> {
-    delete_slots(store, fenced.stream, list_slots(store, fenced.stream, 0).await?.data.into_keys()).await
+    let marker_key = layout::format_sweep_marker_key(fenced.stream);
+    let (listing, ()) =
+        try_join(list_slots(store, fenced.stream, 0), store.put_object(&marker_key, vec![MARKER])).await?;
+    delete_slots(store, fenced.stream, listing.data.into_keys()).await
+}
+
+/// Tells a stream that [`sweep_stream`] has emptied from one whose objects were lost.
+pub async fn is_stream_swept(store: &Store, stream: StreamId) -> Result<bool> {
+    Ok(store.get_object(&layout::format_sweep_marker_key(stream)).await?.is_some())
 }
 
 /// Every stream that has an object in the store.

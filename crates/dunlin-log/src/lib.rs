@@ -35,7 +35,8 @@ mod upload_health;
 mod writer;
 
 pub use fencing::{
-    FencedStream, StreamListing, fence_stream, is_stream_fenced, list_streams, put_seal_markers, sweep_stream,
+    FencedStream, StreamListing, fence_stream, is_stream_fenced, is_stream_swept, list_streams,
+    put_seal_markers, sweep_stream,
 };
 pub use format::{LogPayload, LogPosition, LogRecord, is_marker, read_object_payloads};
 pub use metrics::LogMetrics;

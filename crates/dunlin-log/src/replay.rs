@@ -45,7 +45,7 @@ pub struct RecoveredRecords {
     pub sealed_time: MonotonicTime,
     /// In order. They may include records that were never acknowledged.
     pub records: Vec<LogRecord>,
-    /// Whether the stream has held data and has none left. If a current head needs it, an operator has given it up.
+    /// Whether the stream has held data and has none left, because it was swept or an operator has given it up.
     pub is_emptied: bool,
 }
 

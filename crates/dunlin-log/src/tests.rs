@@ -167,6 +167,22 @@ async fn truncation_keeps_uncommitted_records_and_the_highest_slot() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn upload_that_lands_long_after_its_truncation_is_deleted() {
+    let fixture = Fixture::new(4);
+    for _ in 0..5 {
+        fixture.writer.wait_until_durable(fixture.append_record(0)).await.unwrap();
+    }
+    fixture.sleep_millis(2_000).await;
+    fixture.writer.truncate(fixture.writer.get_next_position());
+    fixture.sleep_millis(400_000).await;
+    let key = layout::format_slot_key(fixture.writer.get_stream_id(), 1);
+    fixture.store.put_object(&key, vec!["a late upload".into()]).await.unwrap();
+    assert_eq!(fixture.count_data_objects().await, 2);
+    fixture.sleep_millis(160_000).await;
+    assert_eq!(fixture.count_data_objects().await, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn replays_a_chain_longer_than_one_header() {
     let fixture = Fixture::new(5);
     let mut positions = Vec::new();
@@ -195,14 +211,15 @@ async fn confirms_every_record_after_an_outage() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn sweep_leaves_only_fences_and_the_seal_marker() {
+async fn sweep_leaves_only_fences_and_markers() {
     let fixture = Fixture::new(7);
     join_all((0..20).map(|_| fixture.writer.wait_until_durable(fixture.append_record(0)))).await;
     let fenced =
         fence_stream(&fixture.environment, &fixture.store, fixture.writer.get_stream_id()).await.unwrap();
     sweep_stream(&fixture.store, &fenced).await.unwrap();
     assert_eq!(fixture.count_data_objects().await, 0);
-    assert_eq!(fixture.backend.list_keys().len() as u64, WINDOW + layout::STRIPE_COUNT as u64);
+    assert!(is_stream_swept(&fixture.store, fenced.stream).await.unwrap());
+    assert_eq!(fixture.backend.list_keys().len() as u64, WINDOW + layout::STRIPE_COUNT as u64 + 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -202,29 +202,26 @@ impl Node {
         let check_list = self.repeat_check(|| self.store.check_store_list(action));
         let check_retirement = self.repeat_check(|| dunlin_indexer::check_not_retired(&self.store));
         let ((), list, ()) = futures::future::try_join3(check_writes, check_list, check_retirement).await?;
-        // A coordinator uses only `meta/`.
-        if self.role != Role::Coordinator {
-            let checks = StoreChecks {
-                environment: self.environment.clone(),
-                role: self.role,
-                store: self.store.clone(),
-                gate: self.gate.clone(),
-                generations: self.generations.clone(),
-                membership: self.membership.clone(),
-                list,
-            };
-            let mut tasks = checks.check_stores().await?;
-            if self.role == Role::Indexer {
-                let (environment, store) = (self.environment.clone(), self.store.clone());
-                tasks.push(self.environment.spawn_guarded_task(async move {
-                    while store.record_origin().await.is_err() {
-                        environment.sleep(STORE_RETRY_INTERVAL).await;
-                    }
-                    store.run_delete_probes().await;
-                }));
-            }
-            let _ = self.deferred_store_checks.set(tasks);
+        let checks = StoreChecks {
+            environment: self.environment.clone(),
+            role: self.role,
+            store: self.store.clone(),
+            gate: self.gate.clone(),
+            generations: self.generations.clone(),
+            membership: self.membership.clone(),
+            list,
+        };
+        let mut tasks = checks.check_stores().await?;
+        if self.role == Role::Indexer {
+            let (environment, store) = (self.environment.clone(), self.store.clone());
+            tasks.push(self.environment.spawn_guarded_task(async move {
+                while store.record_origin().await.is_err() {
+                    environment.sleep(STORE_RETRY_INTERVAL).await;
+                }
+                store.run_delete_probes().await;
+            }));
         }
+        let _ = self.deferred_store_checks.set(tasks);
         self.membership.set_status(MemberStatus::Ready);
         let node_id = self.membership.get_node_id();
         self.membership

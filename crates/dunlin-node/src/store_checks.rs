@@ -1,7 +1,8 @@
 //! The checks of each store of `--store` but the leader record's, which enable it in the node's [`GatedBackend`].
 //!
-//! A searcher starts while such a store is down, and repeats its check in the background. An indexer waits for every
-//! store, since it would be assigned shards that it cannot load.
+//! A searcher or a coordinator starts while such a store is down, and repeats its check in the background. An indexer
+//! waits for every store, since it would be assigned shards that it cannot load. A coordinator uses only `meta/`, but
+//! as a leader it decides which copy of a store an indexer may use.
 
 use std::sync::Arc;
 
@@ -24,7 +25,7 @@ pub(crate) struct StoreChecks {
 }
 
 impl StoreChecks {
-    /// Returns a searcher's tasks that check the stores that do not answer, or an indexer's that advance the generations.
+    /// Returns an indexer's tasks that advance the generations, or another node's that repeat the checks.
     /// Fails if a store is misplaced, outdated or unsuitable.
     pub async fn check_stores(&self) -> Result<Vec<TaskGuard>> {
         let run_first_check = async |index| match self.role {
@@ -41,7 +42,7 @@ impl StoreChecks {
             return try_join_all(indexes.map(|index| self.start_advances(index)).collect::<Vec<_>>()).await;
         }
         let spawn_check = |index| self.environment.spawn_guarded_task(self.clone().run_deferred_check(index));
-        Ok(self.gate.list_disabled_stores().into_iter().map(spawn_check).collect())
+        Ok(self.generations.list_indexes().into_iter().map(spawn_check).collect())
     }
 
     /// It follows the proofs of all stores, since an advance of a copy would make the cluster's store outdated.
@@ -54,6 +55,8 @@ impl StoreChecks {
 
     /// After a failure the process restarts, and then exits with the error of its first check.
     async fn run_deferred_check(self, index: usize) {
+        // Only from then on does the activation of a moved store restart this node.
+        self.membership.wait_until(|state| state.leader.is_some()).await;
         match self.repeat_check(index, || self.check_store(index)).await {
             Ok(()) => tracing::info!("URL {} of --store has passed its check", index + 1),
             Err(error) => self.membership.get_lineage().record_divergence(error),
@@ -90,12 +93,24 @@ impl StoreChecks {
                     Err(error) => Err(format_error!(Unavailable, "{}", error.message)),
                 }
             };
-            try_join(try_join(check_id, self.store.check_store_writes(index)), prove_store).await?;
+            // The proof waits for a leader, which an outdated list may never get. The advance reports other errors.
+            let check_generation = async {
+                check_id.await?;
+                match self.generations.check_generation(index).await {
+                    Err(error) if error.kind == ErrorKind::InvalidArgument => Err(error),
+                    _ => Ok(()),
+                }
+            };
+            try_join(try_join(check_generation, self.store.check_store_writes(index)), prove_store).await?;
         } else {
             check_id.await?;
-            // A searcher needs no generation, so a damaged one does not prevent its start.
+            // Only an indexer needs the generation, so a damaged or unreadable one does not disable the store.
             match self.generations.check_generation(index).await {
                 Err(error) if error.kind == ErrorKind::InvalidArgument => return Err(error),
+                Err(error) if error.kind.is_transient() => {
+                    self.gate.enable_store(index);
+                    return Err(error);
+                }
                 _ => {}
             }
         }

@@ -10,6 +10,7 @@
 //! meta/store-list                       in each store: the ids of all, in order; put-if-absent
 //! meta/origin                           the date of `meta/store-id` at the last start of an indexer
 //! meta/retired                          retirement marker: no node may use the stores; constant content
+//! meta/restarts/{cause}                 the leader record's version when a loss was found; put-if-absent
 //! meta/generations/{id}-{count}         in each store but the leader record's; compare-and-swap
 //! meta/generations/{id}-{count}-confirmed in the leader record's store; compare-and-swap
 //! meta/erasures/{data key}              the operator's MD5 of a damaged bundle, which allows its erasure
@@ -20,6 +21,7 @@
 //! log-{0..3}/{stream}/{slot}            log objects and fences; put-if-absent
 //! log-{0..3}/{stream}/incomplete        loss marker: objects were found missing; deleted by the operator
 //! log-{0..3}/{stream}/sealed            seal marker; sorts after every slot
+//! log-{0..3}/{stream}/swept             sweep marker: no head needed the slots; in the first stripe
 //! data-{0..7}/{shard}/{epoch}-{number}  bundles, merged segments, manifest pages; immutable
 //! data-{0..7}/{shard}/{epoch}-{number}.{part}  one part of a split object; immutable
 //! ```
@@ -156,6 +158,15 @@ pub fn format_seal_key(stream: StreamId, stripe: usize) -> String {
 
 pub fn format_loss_marker_key(stream: StreamId, stripe: usize) -> String {
     format!("{}incomplete", format_stripe_prefix(stream, stripe))
+}
+
+pub fn format_sweep_marker_key(stream: StreamId) -> String {
+    format!("{}swept", format_stripe_prefix(stream, 0))
+}
+
+/// `cause` identifies one loss for which every node must restart.
+pub fn format_restart_marker_key(cause: &str) -> String {
+    format!("meta/restarts/{cause}")
 }
 
 /// The list prefixes that together hold every data object of `shard`.

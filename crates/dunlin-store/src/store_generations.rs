@@ -123,6 +123,18 @@ impl StoreGenerations {
         (0..self.endpoints.len()).filter(|&index| index != self.record_index).collect()
     }
 
+    /// As [`Self::list_indexes`], without the stores that have no id. No node has written a generation of those, and all
+    /// would have the same key. A node creates the ids before it uses this module.
+    pub async fn list_identified_indexes(&self) -> Result<Vec<usize>> {
+        let mut indexes = Vec::new();
+        for index in self.list_indexes() {
+            let id =
+                self.run_request(layout::STORE_ID_KEY, read_store_id(&self.endpoints[index].backend)).await?;
+            indexes.extend(id.map(|_| index));
+        }
+        Ok(indexes)
+    }
+
     /// When a store last responded to a request of this module.
     pub fn get_response_time(&self) -> MonotonicTime {
         *self.response_time.lock()

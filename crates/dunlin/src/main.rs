@@ -76,7 +76,7 @@ enum Command {
     /// End all writes to a bucket before it is moved, even by nodes that cannot be stopped.
     Retire(store_arguments::StoreArguments),
     /// Let nodes use a retired bucket, or its copy.
-    Activate(store_arguments::StoreArguments),
+    Activate(retire::ActivateArguments),
     /// Run one node.
     Node(Box<node::NodeArguments>),
     /// Run the local S3 service.

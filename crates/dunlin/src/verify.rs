@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use anstream::{eprintln, println};
 use anyhow::{Result, ensure};
 use clap::Args;
+use dunlin_core::Environment;
 use dunlin_store::layout::RETIREMENT_KEY;
 use dunlin_store::{MissingListAction, Store, StoreGenerations};
 
@@ -43,11 +44,17 @@ async fn check_clean_stop(store: &Store, is_backup: bool) -> Result<()> {
 
 pub async fn run_verify(arguments: VerifyArguments) -> Result<()> {
     let (environment, store) = arguments.store.create_store()?;
+    verify_objects(&environment, &store).await?;
+    check_clean_stop(&store, arguments.backup).await
+}
+
+/// Prints a report, and fails if an object is missing or corrupt.
+pub async fn verify_objects(environment: &Environment, store: &Store) -> Result<()> {
     let list_error = match store.check_store_list(MissingListAction::CheckPlacement).await {
         Err(error) if !error.kind.is_transient() => return Err(error.into()),
         result => result.err(),
     };
-    let mut report = dunlin_indexer::verify_store(&store).await?;
+    let mut report = dunlin_indexer::verify_store(store).await?;
     ensure!(report.shard_count > 0, EMPTY_STORE_MESSAGE);
     println!(
         "{} shards, {} segments, {} committed documents, {} bytes",
@@ -59,12 +66,13 @@ pub async fn run_verify(arguments: VerifyArguments) -> Result<()> {
         report.pending_deletion_keys.len(),
         report.unreferenced_keys.len()
     );
-    report.errors.extend(dunlin_node::read_ledger_object(&store).await.err());
-    let (record_count, log_errors) = dunlin_indexer::verify_logs(&environment, &store).await?;
+    report.errors.extend(dunlin_node::read_ledger_object(store).await.err());
+    let (record_count, log_errors) = dunlin_indexer::verify_logs(environment, store).await?;
     println!("{record_count} log records await a commit");
     report.errors.extend(log_errors.into_iter().chain(list_error));
-    let generations = StoreGenerations::new(&environment, &**store.get_backend());
-    for index in generations.list_indexes() {
+    let generations = StoreGenerations::new(environment, &**store.get_backend());
+    let indexes = generations.list_identified_indexes().await.map_err(|error| report.errors.push(error));
+    for index in indexes.unwrap_or_default() {
         report.errors.extend(generations.check_generation(index).await.err());
     }
     let mut messages = BTreeSet::new();
@@ -72,5 +80,5 @@ pub async fn run_verify(arguments: VerifyArguments) -> Result<()> {
     report.errors.iter().for_each(|error| eprintln!("{error}"));
     ensure!(report.errors.is_empty(), "missing or corrupt objects: {}", report.errors.len());
     println!("No referenced object is missing or corrupt.");
-    check_clean_stop(&store, arguments.backup).await
+    Ok(())
 }

@@ -97,6 +97,10 @@ impl Head {
     }
 }
 
+pub(crate) fn has_current_format(shard: ShardId, bytes: &[u8]) -> bool {
+    HEAD_FORMAT.decode_record::<Head>(select_record(shard, bytes).0).is_ok()
+}
+
 /// Every head that existed before the call, each read after the call started.
 pub(crate) async fn read_all_heads(store: &Store) -> Result<Vec<Head>> {
     read_each_head(store).await?.into_iter().collect()

@@ -1,5 +1,6 @@
 //! Tests of indexers through their RPCs, on a simulated store with 50-300 ms of latency and in paused time.
 
+mod abandoned_data;
 mod checkpoints;
 mod client_ids;
 mod erasure;

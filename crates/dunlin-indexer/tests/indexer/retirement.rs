@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use dunlin_core::ShardId;
 use dunlin_indexer::{IndexerConfig, activate_store, list_open_shards, retire_store};
+use dunlin_store::layout;
 
 use crate::harness::*;
 
@@ -44,4 +45,46 @@ async fn running_and_new_indexers_acknowledge_no_write_that_starts_after_a_retir
             "seed {seed}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_commit_does_not_change_a_retired_store() {
+    let (cluster, index) = (Cluster::start(1, 1, IndexerConfig::default()).await, create_index(1, 1));
+    let delay = std::time::Duration::from_secs(60);
+    cluster
+        .get_node(0)
+        .backend
+        .set_rule(move |_, key| key.starts_with(layout::HEADS_PREFIX).then_some(Fault::ApplyLate(delay)));
+    cluster.write_documents(&index, &create_lines(0..3)).await;
+    cluster.sleep_seconds(20.0).await;
+    cluster.kill_node(0);
+    retire_store(&cluster.environment, &cluster.store).await.unwrap();
+    // A copy would lack the bundle of that commit if its upload had been delayed too.
+    let bundle_keys = cluster.list_keys("data-");
+    assert!(!bundle_keys.is_empty());
+    cluster.store.delete_objects(&bundle_keys).await.unwrap();
+    activate_store(&cluster.environment, &cluster.store).await.unwrap();
+    cluster.sleep_seconds(100.0).await;
+    cluster.verify_bucket().await;
+    cluster.restart_all_nodes().await;
+    cluster.assert_lines(&index, 3).await;
+}
+
+/// Such a copy equals the complete bucket of a cluster that was killed before the last write.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an acknowledged line is missing")]
+async fn copy_of_an_open_log_without_its_newest_slots_loses_no_write() {
+    let (cluster, index) = (Cluster::start(2, 1, IndexerConfig::default()).await, create_index(1, 1));
+    cluster.get_node(0).backend.set_rule(|_, key| key.starts_with("data-").then_some(Fault::Lose));
+    cluster.write_documents(&index, &create_lines(0..1)).await;
+    cluster.sleep_seconds(2.0).await;
+    let copied_keys = cluster.list_keys("log-");
+    cluster.write_documents(&index, &create_lines(1..2)).await;
+    cluster.kill_node(0);
+    cluster.sleep_seconds(3.0).await;
+    let mut later_keys = cluster.list_keys("log-");
+    later_keys.retain(|key| !copied_keys.contains(key));
+    cluster.store.delete_objects(&later_keys).await.unwrap();
+    cluster.restart_all_nodes().await;
+    assert!(cluster.list_documents(&index).await.len() == 2, "an acknowledged line is missing");
 }
