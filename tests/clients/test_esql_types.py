@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 from conftest import DUNLIN_BINARY, DevCluster
-from elasticsearch import Elasticsearch, helpers
+from elasticsearch import BadRequestError, Elasticsearch, helpers
 
 DATE = "2026-01-02T03:04:05.000Z"
 DATE_MILLISECONDS = 1767323045000
@@ -53,6 +53,7 @@ INDEXES: dict[str, tuple[dict[str, Any], list[dict[str, Any]]]] = {
         {},
         [{"größe": value, "seen": DATE} for value in [1, "big", "2", True]] + [{"seen": "never"}],
     ),
+    "epochs": ({}, [{"seen": DATE}, {"seen": DATE_MILLISECONDS}]),
     "arrays": ({}, [{"load": [7.5, 1, 0.5], "tags": ["b", 2, "a", True]}]),
     "alias": (
         {"properties": {"time": {"type": "date"}, "@timestamp": {"type": "alias", "path": "time"}}},
@@ -127,6 +128,9 @@ def run_query(url: str, query: str) -> tuple[list[list[Any]], list[str]]:
         ("template", 'WHERE code < "F" | SORT id | KEEP id', [[0], [1], [2], [3]]),
         ("template", 'WHERE code >= "2026-02-01" | STATS COUNT(*)', [[5]]),
         ("api dates", 'WHERE code >= "2026-01-02" AND code < "now" | STATS COUNT(*)', [[3]]),
+        ("dates", "SORT created DESC | LIMIT 2 | KEEP id", [[1], [0]]),
+        ("dates", "SORT created NULLS FIRST | LIMIT 1 | KEEP id", [[1]]),
+        ("dates", "WHERE id != 1 | SORT created | LIMIT 1 | KEEP id", [[2]]),
         ("dates", "SORT created DESC NULLS LAST | LIMIT 2 | KEEP id", [[0], [2]]),
         (
             "flags numbers",
@@ -174,6 +178,8 @@ def test_time_comparisons_equal_an_evaluation_of_each_row(url: str, indexes: str
         ("misfits api", "WHERE `größe` > 1 | STATS COUNT(*)", ["field [größe] has 2 values"]),
         ("misfits", "WHERE id < 2 | STATS SUM(`größe`)", ["field [größe] has 1 value "]),
         ("misfits", "SORT seen | LIMIT 1 | KEEP id", ["field [seen] has 1 value "]),
+        ("misfits", 'WHERE seen > "2026-01-01" | STATS COUNT(*)', ["field [seen] has 1 value "]),
+        ("epochs", "STATS MAX(seen)", ["field [seen] has 1 value "]),
         ("misfits", "WHERE id == 2 | STATS MAX(`größe`), MAX(seen)", []),
         ("misfits", "EVAL text = `größe`::keyword | KEEP text", []),
         (
@@ -190,6 +196,11 @@ def test_warnings(url: str, indexes: str, commands: str, expected: list[str]) ->
     warnings = run_query(url, create_query(indexes, commands))[1]
     assert len(warnings) == len(expected), warnings
     assert all(map(str.startswith, warnings, expected)), warnings
+
+
+def test_conflict_names_its_indexes(url: str) -> None:
+    with pytest.raises(BadRequestError, match=r"boolean. in .typed-flags., .long. in .typed-numbers"):
+        Elasticsearch(url).esql.query(query=create_query("api flags numbers", "WHERE failed"))
 
 
 def run_command(url: str, *arguments: str) -> subprocess.CompletedProcess[str]:

@@ -87,8 +87,9 @@ fn create_wildcard_match(field: Option<&Literal>, value: &Literal) -> Json<'stat
     if !value.text.contains(char::is_whitespace) {
         return whole_value;
     }
-    // In lower case, no word is an operator.
-    let words = value.word_patterns.to_lowercase();
+    let escape_operator =
+        |word: &str| format!("{}{word}", if matches!(word, "AND" | "OR" | "NOT") { "\\" } else { "" });
+    let words = Vec::from_iter(value.word_patterns.split(' ').map(escape_operator)).join(" ");
     let mut clauses =
         vec![create_field_query("query_string", field, &words, &[("default_operator", "OR")], true)];
     if field.is_some_and(|field| !field.has_wildcard) {

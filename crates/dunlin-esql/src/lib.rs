@@ -19,6 +19,6 @@ mod syntax;
 mod warnings;
 
 pub use output::{Format, write_table};
-pub use plan::{PlannedSearch, QueryPlan};
+pub use plan::{PlannedSearch, QueryPlan, QuerySchemas};
 pub use request::{EsqlRequest, parse_request};
 pub use warnings::{MisfitSearch, Misfits};

@@ -15,12 +15,20 @@ use crate::binder::{BoundQuery, Column, ROW_METADATA, bind_query, list_descripti
 use crate::buckets::{BucketPlan, MAX_EXACT_INTEGER};
 use crate::pushdown::intersect_queries;
 use crate::syntax::Position;
-use crate::warnings::{limit_warnings, truncate_name};
+use crate::warnings::{limit_warnings, select_misfits, truncate_name};
 use crate::{EsqlRequest, MisfitSearch, Misfits, rows};
 
 /// The rows of a query without `LIMIT`.
 const DEFAULT_LIMIT: u32 = 1_000;
 const MAX_ROW_COUNT: u32 = MAX_RESULT_WINDOW as u32;
+
+/// The distinct schemas of a query's indexes.
+#[derive(Default, PartialEq)]
+pub struct QuerySchemas {
+    pub schemas: Vec<IndexSchema>,
+    /// For error messages, the name of one index with each schema.
+    pub index_names: Vec<String>,
+}
 
 #[derive(PartialEq)]
 pub struct QueryPlan {
@@ -97,13 +105,13 @@ struct Planner<'a> {
 }
 
 impl QueryPlan {
-    /// `schemas` are the distinct ones of the query's indexes. `fractional_fields` are those of [`Misfits`] of earlier plans.
+    /// `fractional_fields` are those of [`Misfits`] of earlier plans.
     pub fn new(
         request: &EsqlRequest,
-        schemas: &[IndexSchema],
+        indexes: &QuerySchemas,
         fractional_fields: &BTreeSet<String>,
     ) -> Result<Self> {
-        let mut query = bind_query(request, schemas, fractional_fields)?;
+        let (mut query, schemas) = (bind_query(request, indexes, fractional_fields)?, &indexes.schemas[..]);
         let bounds_rows = |stage: &Stage| match stage {
             Stage::Limit(_) => Some(true),
             Stage::Expand { .. } => Some(false),
@@ -316,11 +324,29 @@ impl Planner<'_> {
             let filter = (!scan.stages.is_empty()).then(|| scan.clone().into());
             let query =
                 intersect_queries([self.base_request.query.clone()].into_iter().chain(filter).collect());
-            let request =
-                SearchRequest { query, sort: search_sort, size: limit, ..self.base_request.clone() };
+            // A search also ranks the numbers that are out of the range of dates, so it must show that there are none.
+            let keys = sort.iter().filter_map(|key| self.query.fields.get(&key.slot));
+            let count_misfits = |field: &InputField| Aggregation {
+                name: field.slot.to_string(),
+                kind: AggregationKind::Filter(select_misfits(field)),
+                children: Vec::new(),
+            };
+            let mut dates = Vec::from_iter(
+                keys.filter(|field| field.data_type == DataType::Date && !self.is_row_time(field)),
+            );
+            dates.sort_unstable_by_key(|field| field.slot);
+            dates.dedup();
+            let aggregations = Vec::from_iter(dates.iter().copied().map(count_misfits));
+            let request = SearchRequest {
+                query,
+                sort: search_sort,
+                size: limit,
+                aggregations,
+                ..self.base_request.clone()
+            };
             let rounded_slots =
                 Vec::from_iter(sort.iter().map(|key| key.slot).filter(|&slot| self.rounds_integers(slot)));
-            let is_certain = rounded_slots.is_empty();
+            let is_certain = rounded_slots.is_empty() && dates.is_empty();
             searches.push(create_search(request, rounded_slots));
             if is_certain {
                 return Ok(searches);
@@ -336,8 +362,12 @@ impl Planner<'_> {
         let translate_key = |key: &SortColumn| {
             let field = self.query.fields.get(&key.slot).filter(|_| self.has_search_keys(key.slot))?;
             let is_row_time = self.is_row_time(field);
-            // A search also ranks a date that is out of range, and a number that overflows its type.
-            if field.data_type.is_date() && !is_row_time
+            // A search gives all dates the finest precision among them, and clamps a number that overflows its type.
+            let has_other_precision =
+                |own: &ColumnDescription| own.data_type.is_some_and(|own| own != field.data_type);
+            if field.data_type.is_date()
+                && !is_row_time
+                && self.holds_in_any_index(key.slot, has_other_precision)
                 || field.name == "_index"
                 || self.holds_in_any_index(key.slot, |field| field.has_narrow_floats)
             {
@@ -349,10 +379,11 @@ impl Planner<'_> {
         };
         let mut keys = sort.iter().map(translate_key).collect::<Option<Vec<_>>>()?;
         let newest_first = SortField::new(SortKey::Field(TIMESTAMP_FIELD.to_owned()), SortOrder::Descending);
-        match keys.first() {
+        match keys.first_mut() {
             None => keys.push(newest_first),
-            // Only then does a search break ties that way.
-            Some(first) if *first == newest_first => {}
+            Some(first) if !first.is_timestamp() => first.has_newest_ties_first = true,
+            // The ties of a search follow the order of a leading time.
+            Some(first) if first.order == SortOrder::Descending => {}
             Some(_) => keys.extend([
                 SortField { nanosecond_override: Some(true), ..newest_first },
                 SortField::new(SortKey::Doc, SortOrder::Descending),
@@ -394,7 +425,10 @@ impl PlannedSearch {
                 let mut values = keys.flat_map(|(_, cells)| cells).flat_map(Cell::get_values);
                 let is_rounded = values
                     .any(|value| matches!(value, Value::Float(float) if float.abs() >= MAX_EXACT_INTEGER));
-                (!is_rounded).then_some(table)
+                let has_misfits = response.result.aggregations.iter().any(
+                    |result| matches!(result, AggregationResult::SingleBucket(bucket) if bucket.doc_count > 0),
+                );
+                (!is_rounded && !has_misfits).then_some(table)
             }
         };
         table.map(|table| run_stages(table, &self.stages, &self.slots)).transpose()
@@ -419,16 +453,22 @@ mod tests {
         let schemas = [IndexSchema { mapping, kinds: FieldKinds::from_sorted(kinds, false) }];
         let list_columns = |query: &str| {
             let request = crate::parse_request(format!(r#"{{"query": "{query}"}}"#).as_bytes(), 0).unwrap();
-            let columns = QueryPlan::new(&request, &schemas, &BTreeSet::new()).unwrap().columns;
+            let columns =
+                QueryPlan::new(&request, &name_schemas(&schemas), &BTreeSet::new()).unwrap().columns;
             Vec::from_iter(columns.into_iter().map(|column| column.name))
         };
         assert_eq!(list_columns("FROM logs"), ["@timestamp", "level"]);
         assert_eq!(list_columns("FROM logs | KEEP secret.token"), ["secret.token"]);
     }
 
+    fn name_schemas(schemas: &[IndexSchema]) -> QuerySchemas {
+        let index_names = (0..schemas.len()).map(|number| format!("logs-{number}")).collect();
+        QuerySchemas { schemas: schemas.to_vec(), index_names }
+    }
+
     fn create_plan(query: &str, schemas: &[IndexSchema]) -> QueryPlan {
         let request = crate::parse_request(format!(r#"{{"query": {query:?}}}"#).as_bytes(), 0).unwrap();
-        QueryPlan::new(&request, schemas, &BTreeSet::new()).unwrap()
+        QueryPlan::new(&request, &name_schemas(schemas), &BTreeSet::new()).unwrap()
     }
 
     fn create_schema(fields: &[(&str, FieldType)], text_paths: &[&str]) -> IndexSchema {
@@ -461,7 +501,7 @@ mod tests {
         let schemas = [create_schema(&[], &["host", "level", "tags"])];
         let count_bound_fields = |query: &str| {
             let request = crate::parse_request(format!(r#"{{"query": "{query}"}}"#).as_bytes(), 0).unwrap();
-            bind_query(&request, &schemas, &BTreeSet::new()).unwrap().fields.len()
+            bind_query(&request, &name_schemas(&schemas), &BTreeSet::new()).unwrap().fields.len()
         };
         assert_eq!(count_bound_fields("FROM logs | MV_EXPAND tags | RENAME tags AS tag | STATS BY tag"), 1);
         assert_eq!(count_bound_fields("FROM logs | RENAME tags AS tag | KEEP t*"), 4);

@@ -60,6 +60,13 @@ pub(crate) fn limit_warnings(mut warnings: Vec<String>) -> Vec<String> {
     warnings
 }
 
+/// Matches the rows with a value that does not fit the column of `field`.
+pub(crate) fn select_misfits(field: &InputField) -> Query {
+    let is_null = Expression::Call(Function::IsNull, vec![Expression::Column(field.slot)]);
+    let stages = vec![Stage::Filter(Expression::Call(Function::Not, vec![is_null]))];
+    Scan { fields: vec![InputField { reads_misfits: true, ..field.clone() }], stages }.into()
+}
+
 /// Counts the misfits in the fields that a query's own search filters, sorts or aggregates. That search cannot, since its
 /// indexes skip those rows.
 #[derive(PartialEq)]
@@ -80,11 +87,6 @@ impl MisfitSearch {
                 })
             };
         let inputs = Vec::from_iter(fields.iter().enumerate().flat_map(create_inputs));
-        let select_misfits = |input: &InputField| {
-            let is_null = Expression::Call(Function::IsNull, vec![Expression::Column(input.slot)]);
-            let stages = vec![Stage::Filter(Expression::Call(Function::Not, vec![is_null]))];
-            Query::from(Scan { fields: vec![input.clone()], stages })
-        };
         let should = inputs.iter().step_by(2).map(select_misfits).collect();
         let is_independent = |filter: &&Query| {
             let mut is_independent = true;

@@ -14,12 +14,13 @@ pub fn check_query(input: &[u8]) {
     let kinds =
         FieldKinds::from_sorted([("level", ValueKind::Text.into()), ("n", ValueKind::Integer.into())], false);
     let schemas = [IndexSchema { mapping: Arc::default(), kinds }];
+    let schemas = dunlin_esql::QuerySchemas { schemas: schemas.into(), index_names: vec!["logs".to_owned()] };
     let Some(plan) = accept_client_error(QueryPlan::new(&request, &schemas, &Default::default())) else {
         return;
     };
     for search in &plan.searches {
         if let Some(request) = &search.request {
-            accept_client_error(SearchPlan::compile(request, &*schemas[0].mapping));
+            accept_client_error(SearchPlan::compile(request, &*schemas.schemas[0].mapping));
         } else if let Some(table) =
             accept_client_error(search.compute_table(SearchResponse::default(), &mut Default::default()))
         {

@@ -13,7 +13,7 @@ use dunlin_core::limits::MAX_SEARCH_DURATION;
 use dunlin_core::{
     Error, ErrorKind, HashSet, RequestLimits, Result, StepOptions, UsageCounters, format_error,
 };
-use dunlin_esql::{EsqlRequest, Format, Misfits, QueryPlan};
+use dunlin_esql::{EsqlRequest, Format, Misfits, QueryPlan, QuerySchemas};
 use dunlin_query::{HitContent, Query, SearchRequest, SearchResponse, TrackTotalHits};
 use dunlin_schema::IndexSchema;
 use dunlin_searcher::{SearchCall, SearchOptions, SearchTarget};
@@ -32,15 +32,17 @@ const MAX_PLAN_COUNT: usize = 8;
 /// Besides these, every byte beyond ASCII is percent-encoded in a `Warning` header.
 const ESCAPED_WARNING_BYTES: &AsciiSet = &CONTROLS.add(b'"').add(b'\\').add(b'%');
 
-type Schemas = Arc<[IndexSchema]>;
+type Schemas = Arc<QuerySchemas>;
 /// The tenant and the index expression.
 type SchemaKey = (u64, String);
 
-fn estimate_schema_bytes(schemas: &[IndexSchema]) -> usize {
+fn estimate_schema_bytes(QuerySchemas { schemas, index_names }: &QuerySchemas) -> usize {
     schemas
         .iter()
-        .map(|schema| {
-            BYTES_PER_FIELD * (1 + schema.mapping.fields.len() + schema.kinds.count_paths())
+        .zip(index_names)
+        .map(|(schema, index_name)| {
+            index_name.len()
+                + BYTES_PER_FIELD * (1 + schema.mapping.fields.len() + schema.kinds.count_paths())
                 + schema.kinds.estimate_memory_bytes()
         })
         .sum()
@@ -65,10 +67,13 @@ impl Default for SchemaCache {
 
 fn list_distinct_schemas(response: &SearchResponse) -> Schemas {
     let mut identities = HashSet::default();
-    (response.indexes.iter().zip(&response.field_kinds))
+    let (schemas, index_names) = (response.indexes.iter().zip(&response.field_kinds))
         .filter(|(index, kinds)| identities.insert((Arc::as_ptr(&index.mapping).addr(), kinds.get_version())))
-        .map(|(index, kinds)| IndexSchema { mapping: index.mapping.clone(), kinds: kinds.clone() })
-        .collect()
+        .map(|(index, kinds)| {
+            (IndexSchema { mapping: index.mapping.clone(), kinds: kinds.clone() }, index.name.clone())
+        })
+        .collect();
+    Arc::new(QuerySchemas { schemas, index_names })
 }
 
 /// Whether another plan may avoid `error`.
@@ -246,7 +251,7 @@ impl QueryRun<'_> {
                 Err(_) => Box::pin(self.read_schemas(&target)).await?,
             };
             are_schemas_current = true;
-            if current_schemas.is_empty() {
+            if current_schemas.schemas.is_empty() {
                 return Err(format_error!(InvalidArgument, "Unknown index [{expression}]"));
             }
             if current_schemas != schemas {

@@ -154,6 +154,20 @@ impl Binder<'_> {
         Ok((known.unwrap_or_else(|| self.add_stored_field(&name, DataType::Mixed).slot), DataType::Mixed))
     }
 
+    /// Names one index for each type of the `Mixed` column `column`.
+    pub(super) fn describe_conflict(&self, column: &Column) -> Result<String> {
+        let name = self.query.fields.get(&column.slot).map_or(&column.name, |field| &field.name);
+        let mut indexes = BTreeMap::new();
+        for (description, index_name) in list_descriptions(self.schemas, name)?.iter().zip(self.index_names) {
+            if let Some(data_type) = description.data_type.filter(|_| description.is_present) {
+                indexes.entry(data_type.get_name()).or_insert(index_name);
+            }
+        }
+        let examples =
+            indexes.iter().map(|(type_name, index_name)| format!("[{type_name}] in [{index_name}]"));
+        Ok(Vec::from_iter(examples).join(", "))
+    }
+
     /// Whether `name` is the implicit `.keyword` of a stored field in scope, which is never listed.
     fn has_stored_parent(&self, name: &str) -> bool {
         let parent = name.strip_suffix(dunlin_schema::KEYWORD_SUFFIX);

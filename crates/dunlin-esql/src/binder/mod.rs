@@ -14,9 +14,9 @@ use dunlin_schema::IndexSchema;
 
 pub(crate) use self::columns::{Column, ROW_METADATA, list_descriptions};
 use self::columns::{StoredScope, needs_all_columns};
-use crate::EsqlRequest;
 use crate::pushdown::FilterTranslator;
 use crate::syntax::*;
+use crate::{EsqlRequest, QuerySchemas};
 
 /// Each takes memory and time for every row.
 const MAX_STAGE_COUNT: usize = 2_048;
@@ -37,6 +37,8 @@ pub(crate) struct BoundQuery {
 
 struct Binder<'a> {
     schemas: &'a [IndexSchema],
+    /// Parallel to `schemas`.
+    index_names: &'a [String],
     now: Timestamp,
     query: BoundQuery,
     /// Fields that are read as doubles, although their stored kinds have no fractions.
@@ -60,11 +62,12 @@ struct Binder<'a> {
 
 pub(crate) fn bind_query(
     request: &EsqlRequest,
-    schemas: &[IndexSchema],
+    QuerySchemas { schemas, index_names }: &QuerySchemas,
     fractional_fields: &BTreeSet<String>,
 ) -> Result<BoundQuery> {
     let mut binder = Binder {
         schemas,
+        index_names,
         now: request.now,
         query: BoundQuery {
             filters: Vec::from_iter(request.filter.clone()),

@@ -173,7 +173,8 @@ impl Binder<'_> {
             TermKind::Column(name) => {
                 let column = self.resolve_column(name, position)?;
                 if column.data_type == DataType::Mixed {
-                    return Err(position.create_error(format_args!("column [{name}] has no single supported type in these indexes; convert it, as in [{name}::keyword]")));
+                    let types = self.describe_conflict(&column)?;
+                    return Err(position.create_error(format_args!("column [{name}] has no single supported type ({types}); convert it, as in [{name}::keyword]")));
                 }
                 return Ok((Expression::Column(column.slot), column.data_type));
             }

@@ -22,6 +22,11 @@ fn get_ordered_dates<'a>(column: &StringColumn<'a>, conversion: &Conversion) -> 
     column.get_ordered_dates().filter(|dates| reads_dates && !dates.has_hyphen_after_day())
 }
 
+/// True only if every entry of `column` is an ISO 8601 date.
+pub(super) fn has_only_dates(column: &StringColumn) -> bool {
+    get_ordered_dates(column, &Conversion::IsoDates).is_some()
+}
+
 impl<'a> ValueColumn<'a> {
     pub fn get_ordered_dates(&self) -> Option<OrderedDates<'a>> {
         if let StoredColumn::Strings(column) = &self.stored {

@@ -170,6 +170,8 @@ fn select_stored<'a>(
         return true;
     }
     match (stored, leaf) {
+        (StoredColumn::Strings(strings), Leaf::Exists(Conversion::NonDateStrings))
+            if super::dates::has_only_dates(strings) => {}
         (StoredColumn::Strings(strings), Leaf::Keyword { text, .. }) => {
             visit(strings.select_exact(postings, text))
         }
@@ -334,6 +336,11 @@ impl<'a> GroupReader<'a> {
                     return Ok(false);
                 }
                 self.group.select_all(column.id)
+            }
+            Leaf::Exists(Conversion::NonDateStrings)
+                if column.has_only_dates && !self.segment.counts_day_suffixes_as_dates() =>
+            {
+                return Ok(true);
             }
             Leaf::Exists(_) => return Ok(false),
             Leaf::Phrase(phrase) if phrase.slop > 0 => return Ok(false),

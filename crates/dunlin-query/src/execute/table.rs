@@ -82,16 +82,14 @@ fn read_column(
             }
             codes.into_iter().try_for_each(|code| append_cell(read_value(column, code).into()))?;
         }
-        _ => {
+        _ if let Some((order, column_count)) = order => {
             let (mut values, mut codes) = (Vec::new(), vec![Vec::new(); stored.len()]);
             for row in rows.chunks(1) {
                 for (column, codes) in stored.iter().zip(&mut codes) {
                     column.visit_codes(Rows::List(row), |_, code| codes.push(code));
                     codes.reverse();
                 }
-                if let Some((order, column_count)) = order
-                    && codes.iter().filter(|codes| !codes.is_empty()).count() > 1
-                {
+                if codes.iter().filter(|codes| !codes.is_empty()).count() > 1 {
                     for value_type in order.list_value_types(row[0]) {
                         let columns = stored.iter().zip(&mut codes).take(*column_count);
                         for (column, codes) in
@@ -103,6 +101,15 @@ fn read_column(
                 }
                 for (column, codes) in stored.iter().zip(&mut codes) {
                     values.extend(codes.drain(..).rev().map(|code| read_value(column, code)));
+                }
+                append_cell(values.drain(..).collect())?;
+            }
+        }
+        _ => {
+            let mut values = Vec::new();
+            for row in rows.chunks(1) {
+                for column in stored {
+                    column.visit_codes(Rows::List(row), |_, code| values.push(read_value(column, code)));
                 }
                 append_cell(values.drain(..).collect())?;
             }

@@ -154,7 +154,11 @@ impl<'a> HitOrder<'a> {
         Self {
             fields,
             is_by_time: is_led_by_time && fields.len() == 1,
-            tie_order: if is_led_by_time { fields[0].order } else { SortOrder::Ascending },
+            tie_order: match fields[0].has_newest_ties_first {
+                _ if is_led_by_time => fields[0].order,
+                true => SortOrder::Descending,
+                false => SortOrder::Ascending,
+            },
         }
     }
 

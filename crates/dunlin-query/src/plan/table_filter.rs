@@ -5,11 +5,15 @@
 
 use std::ops::Bound;
 
-use dunlin_core::{ErrorKind, Result, TimeRange, find_millisecond_end, find_millisecond_start};
+use dunlin_core::{
+    ErrorKind, Result, TimeRange, Timestamp, convert_to_milliseconds, find_millisecond_end,
+    find_millisecond_start,
+};
 
 use super::Compiler;
 use super::field::{FieldClass, FieldResolver, Source};
 use super::node::{BoolNode, FieldSelector, Leaf, Node, SelectedFields};
+use super::predicate::create_values_node;
 use crate::conversion::Conversion;
 use crate::table::comparison::ValueTest;
 use crate::table::description::{StoredField, resolve_field};
@@ -159,7 +163,7 @@ impl Compiler<'_> {
                         Bound::Included(Value::DateNanos(range.end)),
                     )
                 });
-                let node = super::predicate::create_values_node(&field.parts[0].1, ranges.collect());
+                let node = create_values_node(&field.parts[0].1, ranges.collect());
                 return Ok((Some(select_sources(&input.name, [(Source::Timestamp, node)])), None));
             } else {
                 clause = self.compile_value_test(input, &field, &test)?;
@@ -175,13 +179,35 @@ impl Compiler<'_> {
     fn select_misfit_candidates(&mut self, input: &InputField, field: &StoredField) -> Node {
         let description = &field.description;
         self.resolver.hasher.update(&[description.may_have_misfits.into()]);
-        let conversion = match description.data_type {
-            _ if !description.may_have_misfits => return Node::None,
-            Some(DataType::Long | DataType::Double) => Conversion::Unconverted(Box::new(Conversion::Numbers)),
-            Some(DataType::Boolean) => Conversion::Unconverted(Box::new(Conversion::Boolean)),
-            _ => Conversion::Raw,
+        if let [(source, Conversion::Date { format: None, has_nanoseconds: false })] = &field.parts[..] {
+            // A declared date reads a number that is no time as an integer.
+            let [min, max] = [Timestamp::MIN, Timestamp::MAX].map(convert_to_milliseconds);
+            let ranges = vec![
+                (Bound::Unbounded, Bound::Included(Value::Integer(min + 1))),
+                (Bound::Included(Value::Integer(max - 1)), Bound::Unbounded),
+            ];
+            let nodes = [
+                Leaf::Exists(Conversion::NonDateStrings).into(),
+                create_values_node(&Conversion::PlainNumbers, ranges),
+            ];
+            return select_sources(&input.name, nodes.map(|node| (source.clone(), node)));
+        }
+        let conversions = match description.data_type {
+            _ if !description.may_have_misfits => Vec::new(),
+            Some(DataType::Long | DataType::Double) => {
+                vec![Conversion::Unconverted(Box::new(Conversion::Numbers))]
+            }
+            Some(DataType::Boolean) => vec![Conversion::Unconverted(Box::new(Conversion::Boolean))],
+            Some(DataType::Date | DataType::DateNanos)
+                if let [(_, conversion)] = &field.parts[..]
+                    && matches!(conversion.get_unadjusted(), Conversion::RawWithDates { .. }) =>
+            {
+                vec![Conversion::NonDateStrings, Conversion::Scalars]
+            }
+            _ => vec![Conversion::Raw],
         };
-        select_sources(&input.name, [(Source::Columns(input.name.clone()), Leaf::Exists(conversion).into())])
+        let create_node = |conversion| (Source::Columns(input.name.clone()), Leaf::Exists(conversion).into());
+        select_sources(&input.name, conversions.into_iter().map(create_node))
     }
 
     /// A clause that is exact for a row whose only value is stored in the type of the column.

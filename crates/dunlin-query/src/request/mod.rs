@@ -111,6 +111,8 @@ pub struct SortField {
     /// For `_doc` after a `@timestamp` key in milliseconds: that key's order. Rows are then compared by the nanoseconds
     /// within their millisecond first. Unless those are 0, the sort value is the string `nanoseconds:doc`.
     pub fraction_order: Option<SortOrder>,
+    /// For the first key, unless it is `@timestamp`: ties come newest first.
+    pub has_newest_ties_first: bool,
 }
 
 impl SortField {
@@ -122,6 +124,7 @@ impl SortField {
             mode: None,
             nanosecond_override: None,
             fraction_order: None,
+            has_newest_ties_first: false,
         }
     }
 

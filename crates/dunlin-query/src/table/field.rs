@@ -26,19 +26,19 @@ impl ValueReader {
 
     #[inline]
     pub fn read_value(self, value: Value) -> Value {
-        if self.reads_misfits {
-            return if self.data_type.coerce_value(value.clone()).is_missing() {
-                value
-            } else {
-                Value::Missing
-            };
+        if self.reads_misfits || self.data_type == DataType::Mixed {
+            return self.read_possible_misfit(value);
         }
-        match (self.data_type, self.own_type) {
-            (DataType::Mixed, Some(own_type)) => match own_type.coerce_value(value.clone()) {
-                Value::Missing => value,
-                coerced => coerced,
-            },
-            _ => self.data_type.coerce_value(value),
+        self.data_type.coerce_value(value)
+    }
+
+    #[inline(never)]
+    fn read_possible_misfit(self, value: Value) -> Value {
+        let data_type = if self.reads_misfits { Some(self.data_type) } else { self.own_type };
+        match data_type.map_or(Value::Missing, |data_type| data_type.coerce_value(value.clone())) {
+            Value::Missing => value,
+            _ if self.reads_misfits => Value::Missing,
+            coerced => coerced,
         }
     }
 }

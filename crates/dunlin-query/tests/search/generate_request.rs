@@ -277,6 +277,7 @@ impl RequestGenerator<'_> {
                     .generate_option(30, |this| this.pick(&modes[..if name == "count" { 5 } else { 2 }])),
                 nanosecond_override: (name == "@timestamp" && this.random.u8(..5) == 0).then_some(true),
                 fraction_order: None,
+                has_newest_ties_first: false,
             }
         };
         self.generate_list(1..4, generate_key)
