@@ -1,6 +1,6 @@
 # Stored field types
 
-[field-type-binding.md](field-type-binding.md) describes how a search uses what this entry stores.
+[field-type-binding.md](field-type-binding.md) describes how a search uses what this entry stores. [one-type-per-field.md](one-type-per-field.md) replaces its choice between shards, its upgrade and its timing of erasure.
 
 ## Problem
 

@@ -8,6 +8,6 @@
 - **Rejected**, from the design. Replacing only if no stored field would change avoids that 400. The result of one request would then depend on whether a write came first, and an index that uses the old template would keep it.
 - **Fix.** Both attempts kept the rule that an update is refused if it would retype an existing field. Elasticsearch needs no such rule, because it has declared
   those fields. So an update's list now always replaces the index's, and each existing field that this would change is first declared as `_mapping` lists it.
-- **Cost.** Those declarations are a catalog change of their own, and stay if the update is then refused. An index that gets some no longer shares its mapping.
+- **Cost.** An index that gets such declarations no longer shares its mapping.
   A `long` that is declared this way truncates later fractions. An update that would hide a field, or retype one of mixed numbers and strings, is still refused.
 - **Test.** `repeated_mapping_keeps_dynamic_templates.py`, `repeated_mapping_gets_400_under_template.py` and `replaces_dynamic_templates`.

@@ -375,3 +375,22 @@ async fn string_is_read_with_the_date_template_of_its_arrival() {
         assert_eq!(list_kinds(&cluster, &index).await, expected);
     }
 }
+
+/// See `journal/bugs/full-table-lacks-kind-of-other-shard.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the full table lacks the kind")]
+async fn full_table_has_the_kind_that_another_shard_decided() {
+    let cluster = Cluster::start(1, 1, create_short_config()).await;
+    let shards = create_sharded_index(&cluster, "logs").await;
+    let members =
+        Vec::from_iter((0..dunlin_schema::MAX_STORED_PATH_COUNT).map(|number| format!(r#""key{number}":1"#)));
+    cluster.write_document(&shards[0], create_put("", r#"{"version":"beta"}"#)).await.unwrap();
+    for source in [&format!("{{{}}}", members.join(",")), r#"{"version":1.1}"#] {
+        cluster.write_document(&shards[1], create_put("", source)).await.unwrap();
+    }
+    assert_eq!(
+        find_kind(&cluster, &shards[1], "version").await,
+        Some(ValueKind::Text),
+        "the full table lacks the kind"
+    );
+}
