@@ -50,3 +50,5 @@ misreads `[[^\D]]` beyond ASCII, which was not copied: such patterns are compare
 captures nothing inside a lookaround or a repetition. Its texts have no character beyond U+FFFF, since Java's `replaceAll` splits those at an empty match.
 
 A literal `{` and an underscore in a group's name are errors in Java. They stay accepted, since they have one reading, and refusing them would stop stored pipelines that work.
+An independent model's test then showed that other refused forms did stop them: after the upgrade, a stored `[[:digit:]]` or `[\w-.]` gave every line a 400.
+So a stored pipeline is compiled with `Strictness::Stored`. It needs no record of its release, since every pattern that is accepted now means the same there.

@@ -6,7 +6,7 @@ use dunlin_core::{HashMap, Result, format_error};
 use memchr::memmem::Finder;
 
 use crate::regex::{Dialect, MAX_PATTERN_BYTES};
-use crate::{Captures, Regex, WorkBudget};
+use crate::{Captures, Regex, Strictness, WorkBudget};
 
 const MAX_REFERENCE_DEPTH: usize = 32;
 /// Where Elasticsearch's patterns differ from the `grok` crate's: a pattern, the crate's field and Elasticsearch's.
@@ -83,6 +83,14 @@ impl Grok {
     /// The leftmost match of any of `patterns` counts, and of those at one position the first pattern's. `definitions`
     /// add to the built-in patterns, and replace those of the same name.
     pub fn compile(patterns: &[impl AsRef<str>], definitions: &BTreeMap<String, String>) -> Result<Self> {
+        Self::compile_with(patterns, definitions, Strictness::Exact)
+    }
+
+    pub fn compile_with(
+        patterns: &[impl AsRef<str>],
+        definitions: &BTreeMap<String, String>,
+        strictness: Strictness,
+    ) -> Result<Self> {
         if patterns.is_empty() {
             return Err(format_error!(InvalidArgument, "the list of patterns is empty"));
         }
@@ -103,7 +111,7 @@ impl Grok {
             expansion.output += ")";
         }
         let (regex, mut fields) =
-            (Regex::compile_dialect(&expansion.output, Dialect::Grok)?, expansion.fields);
+            (Regex::compile_dialect(&expansion.output, Dialect::Grok, strictness)?, expansion.fields);
         let mut reference_indexes = HashMap::default();
         for (capture, reference) in expansion.capture_fields.into_iter().enumerate() {
             let groups = &mut fields[reference.0].groups;

@@ -11,7 +11,7 @@ pub use dissect::Dissect;
 use dunlin_core::{Result, check_step, format_error};
 
 pub use crate::grok::{CaptureType, Grok, GrokField};
-pub use crate::regex::{Captures, Regex};
+pub use crate::regex::{Captures, Regex, Strictness};
 
 const BASE_STEP_COUNT: usize = 2_000_000;
 const STEPS_PER_BYTE: usize = 256;

@@ -10,7 +10,7 @@ use dunlin_core::{Error, Result, format_error};
 use dunlin_json::JsonWriter;
 use dunlin_pattern::{Captures, WorkBudget};
 
-use crate::dotted_keys::{Location, find_dotted_field};
+use crate::dotted_keys::{Location, list_dotted_locations};
 use crate::path::{Path, Root};
 use crate::value::{Value, create_depth_error, store_text};
 
@@ -111,17 +111,46 @@ fn find_descendant<'a, 'b>(
 }
 
 impl<'a> Document<'a> {
-    fn find_dotted_location(&mut self, path: Path) -> Result<Option<Location>> {
-        find_dotted_field(&mut self.roots[path.root as usize], path.keys, self.budget)
+    /// Empty if the field can only be nested.
+    fn list_locations(&mut self, path: Path) -> Result<Vec<Location>> {
+        let locations = list_dotted_locations(&self.roots[path.root as usize], path.keys, self.budget)?;
+        Ok(match path.spelling {
+            Some(index) => locations.into_iter().skip(index).take(1).collect(),
+            None => locations,
+        })
     }
 
+    /// A path for each spelling of the field, which reads and writes it in place. Empty if it can only be nested.
+    pub fn list_spellings(&mut self, path: Path<'a>) -> Result<Vec<Path<'a>>> {
+        Ok((0..self.list_locations(path)?.len())
+            .map(|index| Path { spelling: Some(index), ..path })
+            .collect())
+    }
+
+    /// Of several spellings, the most nested one that is not null.
     pub fn find_value(&mut self, path: Path) -> Result<Option<&Value<'a>>> {
-        match self.find_dotted_location(path)? {
+        let locations = self.list_locations(path)?;
+        let root = &mut self.roots[path.root as usize];
+        let rank_location = |location: &&Location| {
+            (!matches!(root.get_descendant(location), Some(Value::Null)), location.len())
+        };
+        match locations.iter().max_by_key(rank_location) {
             Some(location) => {
-                Ok(self.roots[path.root as usize].get_descendant(&location).map(|value| &*value))
+                Ok(self.roots[path.root as usize].get_descendant(location).map(|value| &*value))
             }
             None => self.find_nested_value(path),
         }
+    }
+
+    /// Whether a value that is no object lies above `path`, at a name of over `min_length` bytes.
+    pub fn has_scalar_parent(&mut self, path: Path, min_length: usize) -> Result<bool> {
+        for (length, _) in path.keys.match_indices('.').filter(|(length, _)| *length > min_length) {
+            match self.find_nested_value(Path { keys: &path.keys[..length], ..path })? {
+                Some(Value::Object(_)) => {}
+                parent => return Ok(parent.is_some()),
+            }
+        }
+        Ok(false)
     }
 
     /// Each period of `path` separates two keys.
@@ -164,10 +193,16 @@ impl<'a> Document<'a> {
         self.insert_value(path, value, Insertion::Replace)
     }
 
+    /// A field with other spellings becomes nested if it can, since conditions and the names of its parents reach only that.
     pub fn insert_value(&mut self, path: Path<'a>, value: Value<'a>, insertion: Insertion) -> Result<()> {
-        let Some(location) = self.find_dotted_location(path)? else {
+        let Some(location) = self.list_locations(path)?.pop() else {
             return self.insert_nested_value(path, value, insertion);
         };
+        if path.spelling.is_none() && !self.has_scalar_parent(path, 0)? {
+            let mut merged_value = self.remove_value(path)?.unwrap_or_default();
+            insertion.apply_to(&mut merged_value, value);
+            return self.insert_nested_value(path, merged_value, Insertion::Replace);
+        }
         let (byte_count, depth) = value.measure_size();
         self.record_addition(byte_count)?;
         if depth + location.len() > MAX_DOCUMENT_DEPTH {
@@ -211,10 +246,19 @@ impl<'a> Document<'a> {
         Ok(())
     }
 
+    /// The values of several spellings are merged, as those of a repeated key are.
     pub fn remove_value(&mut self, path: Path) -> Result<Option<Value<'a>>> {
-        if let Some(location) = self.find_dotted_location(path)? {
+        let (locations, root) = (self.list_locations(path)?, &mut self.roots[path.root as usize]);
+        // From the end, so that no removal moves another location.
+        let mut values =
+            Vec::from_iter(locations.iter().rev().filter_map(|location| root.remove_descendant(location)));
+        if let Some(mut merged_value) = values.pop() {
             self.is_source_changed |= path.root == Root::Source;
-            return Ok(self.roots[path.root as usize].remove_descendant(&location));
+            for value in values.into_iter().rev() {
+                self.budget.charge_steps(merged_value.count_children() * (1 + value.count_children()))?;
+                merged_value.merge_with(value, &Value::append_values)?;
+            }
+            return Ok(Some(merged_value));
         }
         match path.keys.rsplit_once('.') {
             Some((keys, key)) => self.remove_child(path.root, Some(Path { keys, ..path }), key),

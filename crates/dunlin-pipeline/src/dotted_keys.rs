@@ -67,24 +67,11 @@ fn list_locations(parent: &Value, keys: &str, budget: &mut WorkBudget) -> Result
     Ok(locations)
 }
 
-/// `None` unless the field exists and a key with a period may hold it. The values of several spellings are first
-/// merged, as those of a repeated key are.
-pub(crate) fn find_dotted_field(
-    root: &mut Value,
+/// Every spelling of the field, in the order of the document. Empty if no key with a period can hold it.
+pub(crate) fn list_dotted_locations(
+    root: &Value,
     keys: &str,
     budget: &mut WorkBudget,
-) -> Result<Option<Location>> {
-    if !has_dotted_spelling(root, keys, budget)? {
-        return Ok(None);
-    }
-    let locations = list_locations(root, keys, budget)?;
-    let Some((first, others)) = locations.split_first() else { return Ok(None) };
-    // From the end, so that no removal moves another location.
-    let values = Vec::from_iter(others.iter().rev().filter_map(|location| root.remove_descendant(location)));
-    for value in values.into_iter().rev() {
-        let Some(merged) = root.get_descendant(first) else { break };
-        budget.charge_steps(merged.count_children() * (1 + value.count_children()))?;
-        merged.merge_with(value, &Value::append_values)?;
-    }
-    Ok(Some(first.clone()))
+) -> Result<Vec<Location>> {
+    if has_dotted_spelling(root, keys, budget)? { list_locations(root, keys, budget) } else { Ok(Vec::new()) }
 }

@@ -24,6 +24,8 @@ pub(crate) struct Path<'a> {
     pub keys: &'a str,
     /// What errors quote. It is text of the pipeline, whereas `keys` may come from the document.
     pub label: &'a str,
+    /// Selects one of the field's spellings. See `Document::list_spellings`.
+    pub spelling: Option<usize>,
 }
 
 impl<'a> Path<'a> {
@@ -34,12 +36,12 @@ impl<'a> Path<'a> {
             _ if let Some(keys) = name.strip_prefix("_ingest.") => (Root::Ingest, keys),
             _ => (Root::Source, name.strip_prefix("_source.").unwrap_or(name)),
         };
-        Self { root, keys, label: name }
+        Self { root, keys, label: name, spelling: None }
     }
 
     /// For a name in a log line, which must not choose the line's index or id.
     pub fn from_extracted_name(keys: &'a str) -> Self {
-        Self { root: Root::Source, keys, label: "(an extracted name)" }
+        Self { root: Root::Source, keys, label: "(an extracted name)", spelling: None }
     }
 
     /// `str::split` is several times slower on such short texts.

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use dunlin_core::{ErrorKind, Result, format_error};
 use dunlin_json::{Json, Node, ObjectReader};
+use dunlin_pattern::Strictness;
 
 use crate::condition::Condition;
 use crate::processors::{Compiler, SourceField, Transform, compile_transform};
@@ -48,14 +49,22 @@ pub(crate) enum Operation {
 
 impl Pipeline {
     pub fn compile(name: &str, json: &[u8]) -> Result<Self> {
+        Self::compile_with(name, json, Strictness::Exact)
+    }
+
+    fn compile_with(name: &str, json: &[u8], strictness: Strictness) -> Result<Self> {
         if json.len() > MAX_PIPELINE_BYTES {
             return Err(format_error!(
                 LimitExceeded,
                 "the pipeline exceeds the limit of {MAX_PIPELINE_BYTES} bytes"
             ));
         }
-        let compiler =
-            &mut Compiler { pipeline_name: name.into(), pattern_bytes: 0, removals: Removals::default() };
+        let compiler = &mut Compiler {
+            pipeline_name: name.into(),
+            strictness,
+            pattern_bytes: 0,
+            removals: Removals::default(),
+        };
         Node::from_root(&Json::parse(json)?).read_object_with(|options| {
             options.ignore_keys(&["description", "version", "_meta", "deprecated"]);
             let processors =
@@ -153,7 +162,7 @@ impl PipelineSet {
         // An error is not kept, since a cancelled request causes one too.
         match stored.compiled.get() {
             Some(pipeline) => Ok(pipeline),
-            None => match Pipeline::compile(name, &stored.source) {
+            None => match Pipeline::compile_with(name, &stored.source, Strictness::Stored) {
                 Ok(pipeline) => Ok(stored.compiled.get_or_init(|| pipeline)),
                 Err(error) if error.kind.is_transient() || error.kind == ErrorKind::Cancelled => Err(error),
                 // An earlier release has accepted it. No handler catches this kind.

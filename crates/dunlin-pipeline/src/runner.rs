@@ -394,7 +394,23 @@ impl<'a> Execution<'a> {
         source: &'a SourceField,
         processors: &'a [Processor],
     ) -> Result<(), Interruption<'a>> {
-        let Some((path, mut collection)) = source.copy_value(&mut self.document)? else { return Ok(()) };
+        let Some((path, collection)) = source.copy_value(&mut self.document)? else { return Ok(()) };
+        let spellings = self.document.list_spellings(path)?;
+        if spellings.is_empty() {
+            return self.visit_collection(path, collection, processors);
+        }
+        spellings.into_iter().try_for_each(|path| match self.document.copy_value(path)? {
+            None | Some(Value::Null) => Ok(()),
+            Some(collection) => self.visit_collection(path, collection, processors),
+        })
+    }
+
+    fn visit_collection(
+        &mut self,
+        path: Path<'a>,
+        mut collection: Value<'a>,
+        processors: &'a [Processor],
+    ) -> Result<(), Interruption<'a>> {
         // The elements before a failure keep their changes, which may be redactions.
         let mut result = Ok(());
         match &mut collection {

@@ -126,9 +126,20 @@ fn redactions_reach_every_value_that_they_name() {
             r#"{"a":{"b":{}},"a.b":{},"a.b.cd":5}"#,
         ),
         (&mask_secret, r#"{"a.b":{"c":"secret"}}"#, r#"{"a.b":{"c":"*"}}"#),
-        (&mask_secret, r#"{"a.b.c":"secret 1","a":{"b.c":"secret 2"}}"#, r#"{"a.b.c":["* 1","* 2"],"a":{}}"#),
+        (
+            &mask_secret,
+            r#"{"a.b.c":"secret 1","a":{"b.c":"secret 2"}}"#,
+            r#"{"a.b.c":"* 1","a":{"b.c":"* 2"}}"#,
+        ),
+        (&mask_secret, r#"{"a.b.c":null,"a":{"b":{"c":"secret"}}}"#, r#"{"a.b.c":null,"a":{"b":{"c":"*"}}}"#),
+        (
+            &json!({"set": {"field": "a.b", "value": "*"}}),
+            r#"{"a":1,"a.b":"secret"}"#,
+            r#"{"a":1,"a.b":"*"}"#,
+        ),
+        (&json!({"append": {"field": "a.b", "value": 2}}), r#"{"a.b":1}"#, r#"{"a":{"b":[1,2]}}"#),
         (&mask_secret, r#"{"a": {"b": {"c": "caf\u00e9"}}, "d": 1, "d": 2}"#, ""),
-        (&json!({"set": {"field": "a.b", "value": "*"}}), r#"{"a.b":"secret"}"#, r#"{"a.b":"*"}"#),
+        (&json!({"set": {"field": "a.b", "value": "*"}}), r#"{"a.b":"secret"}"#, r#"{"a":{"b":"*"}}"#),
         (&json!({"set": {"field": "a.b", "value": 2, "override": false}}), r#"{"a.b":1}"#, ""),
         (&json!({"rename": {"field": "a.b", "target_field": "a.c"}}), r#"{"a.b":1}"#, r#"{"a":{"c":1}}"#),
         (&remove_in_elements, r#"{"a.b":[{"c":"secret"},{"d":1}]}"#, r#"{"a.b":[{},{"d":1}]}"#),
@@ -159,5 +170,29 @@ fn processor_does_not_catch_the_error_of_its_own_condition() {
     for (option, value) in handlers {
         let processor = json!({"remove": {"field": "a", "if": "!ctx.tags.contains('x')", option: value}});
         assert!(run_processor(&processor, r#"{"a":"secret"}"#).is_err(), "{option}");
+    }
+}
+
+#[test]
+fn stored_pipeline_keeps_the_patterns_that_are_now_refused() {
+    let substitutions = ["[[:digit:]]", "(?P<a.b>1)", "1{,2}(?#c)", r"\p{Greek}"]
+        .map(|pattern| json!({"gsub": {"field": "a", "pattern": pattern, "replacement": ""}}));
+    let extractions = [r"[\w-.]", r"\pL", r"\u00e9", r"[\x80-\xff]", r"\Q.\E"]
+        .map(|pattern| json!({"grok": {"field": "a", "patterns": [pattern]}}));
+    for processor in substitutions.into_iter().chain(extractions) {
+        let source = json!({"processors": [processor]}).to_string();
+        assert!(Pipeline::compile("test", source.as_bytes()).is_err(), "{processor}");
+        let (pipelines, mut output) =
+            (PipelineSet::default().replace_sources([("test".to_owned(), source.into())]), Vec::new());
+        PipelineRunner::new(&pipelines, 0)
+            .run_pipeline(
+                pipelines.get_pipeline("test").unwrap(),
+                r#"{"a":"1.éα"}"#.as_bytes(),
+                DocumentKind::Whole,
+                &mut Metadata::default(),
+                &mut output,
+            )
+            .unwrap();
+        assert_eq!(output.is_empty(), processor.get("grok").is_some(), "{processor}");
     }
 }

@@ -42,6 +42,13 @@ pub(crate) enum Dialect {
     Grok,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Strictness {
+    Exact,
+    /// Also accepts the forms of other dialects with which 0.5.0 stored pipelines. What `Exact` accepts keeps its meaning.
+    Stored,
+}
+
 #[derive(Debug)]
 pub struct Regex {
     program: Program,
@@ -51,17 +58,21 @@ pub struct Regex {
 impl Regex {
     /// Compiles a pattern in the syntax of Java.
     pub fn compile(pattern: &str) -> Result<Self> {
-        Self::compile_dialect(pattern, Dialect::Java)
+        Self::compile_with(pattern, Strictness::Exact)
     }
 
-    pub(crate) fn compile_dialect(pattern: &str, dialect: Dialect) -> Result<Self> {
+    pub fn compile_with(pattern: &str, strictness: Strictness) -> Result<Self> {
+        Self::compile_dialect(pattern, Dialect::Java, strictness)
+    }
+
+    pub(crate) fn compile_dialect(pattern: &str, dialect: Dialect, strictness: Strictness) -> Result<Self> {
         if pattern.len() > MAX_PATTERN_BYTES {
             return Err(format_error!(
                 LimitExceeded,
                 "the pattern exceeds the limit of {MAX_PATTERN_BYTES} bytes"
             ));
         }
-        let pattern = parse_pattern(pattern, dialect)?;
+        let pattern = parse_pattern(pattern, dialect, strictness)?;
         Ok(Self { program: compile_program(&pattern)?, group_numbers: pattern.group_numbers })
     }
 

@@ -34,7 +34,7 @@ impl Transform for GrokProcessor {
                 *pattern = format!("(?<{MATCH_INDEX_FIELD}{index}>{pattern})");
             }
         }
-        let grok = node.locate_error(Grok::compile(&patterns, &definitions))?;
+        let grok = node.locate_error(Grok::compile_with(&patterns, &definitions, compiler.strictness))?;
         compiler.record_pattern(grok.estimate_memory_bytes())?;
         if options.take_choice("ecs_compatibility", &[("disabled", false), ("v1", true)])? == Some(true)
             && let Some(field) = grok.list_fields().iter().find(|field| field.is_built_in)

@@ -224,19 +224,19 @@ impl Transform for Rename {
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
         let (path, target) = (self.source.name.resolve_path(document)?, self.target.resolve_path(document)?);
-        let value = match document.copy_value(path)? {
+        match document.copy_value(path)? {
             None if self.source.ignores_missing || document.is_partial => return Ok(()),
             None => return Err(create_field_error(path, "is missing")),
             Some(_) if !self.overrides && document.find_value(target)?.is_some() => {
                 return Err(create_field_error(target, "already exists"));
             }
-            Some(value) => value,
-        };
+            Some(_) => {}
+        }
         // The target may be below the source, so the source is removed first, and restored after a failure.
-        let removed_value = document.remove_value(path)?.unwrap_or_default();
+        let value = document.remove_value(path)?.unwrap_or_default();
         document
-            .set_value(target, value)
-            .or_else(|error| document.set_value(path, removed_value).and(Err(error)))
+            .set_value(target, value.clone())
+            .or_else(|error| document.set_value(path, value).and(Err(error)))
     }
 }
 
@@ -283,26 +283,16 @@ impl Transform for DotExpander {
         let root = parent.map_or(Root::Source, |path| path.root);
         // A conflict leaves only its own key as it is.
         let mut result = Ok(());
-        'expansion: for key in keys {
+        for key in keys {
             let keys = match parent {
                 Some(parent) => document.store_text(format!("{}.{key}", parent.keys))?,
                 None => key,
             };
-            let path = Path { root, keys, label: &self.key };
+            let path = Path { root, keys, label: &self.key, spelling: None };
             // Checked first, so that a failure loses no value.
-            for (length, _) in keys.match_indices('.').filter(|(length, _)| *length > keys.len() - key.len())
-            {
-                match document.find_nested_value(Path { keys: &keys[..length], ..path })? {
-                    Some(Value::Object(_)) => {}
-                    Some(_) => {
-                        result = Err(create_field_error(
-                            path,
-                            "cannot be expanded, since a parent is not an object",
-                        ));
-                        continue 'expansion;
-                    }
-                    None => break,
-                }
+            if document.has_scalar_parent(path, keys.len() - key.len())? {
+                result = Err(create_field_error(path, "cannot be expanded, since a parent is not an object"));
+                continue;
             }
             let value = document.remove_child(root, parent, key)?.unwrap_or_default();
             let insertion = if self.overrides { Insertion::Replace } else { Insertion::Append };

@@ -11,7 +11,7 @@ mod user_agent;
 
 use dunlin_core::{Result, format_error};
 use dunlin_json::{Node, ObjectReader};
-use dunlin_pattern::Regex;
+use dunlin_pattern::{Regex, Strictness};
 
 use crate::document::{Document, create_field_error};
 use crate::path::{FieldName, Path};
@@ -75,6 +75,7 @@ pub(crate) fn compile_transform(
 /// What the processors of one pipeline share while it is compiled.
 pub(crate) struct Compiler {
     pub pipeline_name: std::sync::Arc<str>,
+    pub strictness: Strictness,
     pub pattern_bytes: usize,
     pub removals: Removals,
 }
@@ -92,7 +93,7 @@ impl Compiler {
     }
 
     pub fn compile_regex(&mut self, pattern: &str) -> Result<Regex> {
-        let regex = Regex::compile(pattern)?;
+        let regex = Regex::compile_with(pattern, self.strictness)?;
         self.record_pattern(regex.estimate_memory_bytes()).map(|()| regex)
     }
 
@@ -174,13 +175,34 @@ impl FieldPair {
         document: &mut Document<'a>,
         convert: impl Fn(&mut Document<'a>, Path, &Value<'a>) -> Result<Value<'a>>,
     ) -> Result<()> {
-        let value = match self.source.copy_value(document)? {
-            None => return Ok(()),
-            Some((path, Value::Array(elements))) => Value::Array(
-                elements.iter().map(|element| convert(document, path, element)).collect::<Result<_>>()?,
-            ),
-            Some((path, value)) => convert(document, path, &value)?,
+        let convert_value = |document: &mut Document<'a>, path: Path, value: Value<'a>| match value {
+            Value::Array(elements) => elements
+                .iter()
+                .map(|element| convert(document, path, element))
+                .collect::<Result<_>>()
+                .map(Value::Array),
+            value => convert(document, path, &value),
         };
-        self.set_target(document, value)
+        let Some((path, value)) = self.source.copy_value(document)? else { return Ok(()) };
+        let target = self.target.resolve_path(document)?;
+        let spellings = if (target.root, target.keys) == (path.root, path.keys) {
+            document.list_spellings(path)?
+        } else {
+            Vec::new()
+        };
+        if spellings.is_empty() {
+            let value = convert_value(document, path, value)?;
+            return document.set_value(target, value);
+        }
+        // A failure in one spelling must not skip the redaction of another.
+        let mut result = Ok(());
+        for path in spellings {
+            if let Some(value) = document.copy_value(path)?.filter(|value| *value != Value::Null) {
+                result = result.and(
+                    convert_value(document, path, value).and_then(|value| document.set_value(path, value)),
+                );
+            }
+        }
+        result
     }
 }

@@ -7,7 +7,7 @@ use super::escapes::Escape;
 use super::{Parser, WHITESPACE, create_range};
 use crate::regex::Dialect;
 use crate::regex::folding::CaseFolding;
-use crate::regex::named_classes::find_posix_class;
+use crate::regex::named_classes::{find_posix_class, parse_definition};
 
 impl<'a> Parser<'a> {
     /// Follows the opening bracket.
@@ -69,9 +69,15 @@ impl<'a> Parser<'a> {
     /// Follows its opening bracket.
     fn parse_posix_class(&mut self) -> Result<Option<ClassUnicode>> {
         let Some(name) = self.take_posix_name() else { return Ok(None) };
-        // Java would match the letters of the name.
-        let set = find_posix_class(name.strip_prefix('^').unwrap_or(name))
-            .filter(|_| self.dialect == Dialect::Grok);
+        let class_name = name.strip_prefix('^').unwrap_or(name);
+        let set = match self.dialect {
+            Dialect::Grok => find_posix_class(class_name),
+            Dialect::Java if self.is_stored && find_posix_class(class_name).is_some() => {
+                parse_definition(&format!("[[:{class_name}:]]")).map(|set| self.get_folding().expand_set(set))
+            }
+            // Java would match the letters of the name.
+            Dialect::Java => None,
+        };
         let mut set =
             set.ok_or_else(|| self.create_unsupported_error(format_args!("the class [:{name:.100}:]")))?;
         if name.starts_with('^') {
@@ -97,7 +103,7 @@ impl<'a> Parser<'a> {
         let first = match start {
             Escape::Character(first) if is_range => first,
             Escape::Character(character) => return Ok(folding.expand_character(character)),
-            Escape::Set(_) if is_range && !is_java => {
+            Escape::Set(_) if is_range && !is_java && !self.is_stored => {
                 return Err(self.create_error("a range starts with a class"));
             }
             Escape::Set(set) => return Ok(set),
@@ -121,6 +127,7 @@ impl<'a> Parser<'a> {
             // Java would ignore it, unlike most other engines.
             character
                 if is_java
+                    && !self.is_stored
                     && self.flags.has_comments
                     && (WHITESPACE.contains(&character) || character == '#') =>
             {

@@ -118,11 +118,11 @@ impl Parser<'_> {
             'c' => Some(self.take_character()?)
                 .filter(char::is_ascii_uppercase)
                 .map(|letter| u32::from(letter) ^ 64),
-            'u' if is_java => self.take_code_unit(),
+            'u' if is_java || self.is_stored => self.take_code_unit(),
             'x' if self.take_prefix("{") => self.take_number(16, 1, 8).filter(|_| self.take_prefix("}")),
             'x' if is_java => self.take_number(16, 2, 2),
             // In grok, it is a byte.
-            'x' => self.take_number(16, 1, 2).filter(|&byte| byte < 0x80),
+            'x' => self.take_number(16, 1, 2).filter(|&byte| byte < 0x80 || self.is_stored),
             '0' if is_java => {
                 self.take_number(8, 1, if self.rest.starts_with(['0', '1', '2', '3']) { 3 } else { 2 })
             }
@@ -139,12 +139,14 @@ impl Parser<'_> {
         let name = if self.take_prefix("{") {
             is_negated ^= self.dialect == Dialect::Grok && self.take_prefix("^");
             self.take_until('}')?.to_owned()
-        } else if self.dialect == Dialect::Java {
+        } else if self.dialect == Dialect::Java || self.is_stored {
             self.take_character()?.to_string()
         } else {
             String::new()
         };
-        let set = find_property_class(&name, self.dialect, self.flags);
+        let find_other_class =
+            || find_property_class(&name, Dialect::Grok, self.flags).filter(|_| self.is_stored);
+        let set = find_property_class(&name, self.dialect, self.flags).or_else(find_other_class);
         let mut set =
             set.ok_or_else(|| self.create_unsupported_error(format_args!(r"the class [\p{{{name:.100}}}]")))?;
         // In brackets, grok ignores case in the whole class.

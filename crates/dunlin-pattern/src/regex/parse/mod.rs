@@ -17,7 +17,7 @@ use super::assertion::{Assertion, JAVA_LINE_TERMINATORS, LineEnds};
 use super::class::CharacterClass;
 use super::folding::CaseFolding;
 use super::syntax::{Expression, Repetition};
-use super::{Dialect, charge_memory};
+use super::{Dialect, Strictness, charge_memory};
 
 /// Of groups, classes and quantifiers within each other.
 const MAX_DEPTH: usize = 100;
@@ -45,6 +45,8 @@ pub(super) struct ParsedPattern {
 struct Parser<'a> {
     rest: &'a str,
     dialect: Dialect,
+    /// See `Strictness::Stored`.
+    is_stored: bool,
     flags: Flags,
     depth: usize,
     /// By group number, from 1.
@@ -60,12 +62,17 @@ struct Parser<'a> {
     set_bytes: usize,
 }
 
-pub(super) fn parse_pattern(pattern: &str, dialect: Dialect) -> Result<ParsedPattern> {
-    let is_grok = dialect == Dialect::Grok;
-    let pattern = if is_grok { pattern.to_owned() } else { expand_quotations(pattern) };
+pub(super) fn parse_pattern(
+    pattern: &str,
+    dialect: Dialect,
+    strictness: Strictness,
+) -> Result<ParsedPattern> {
+    let (is_grok, is_stored) = (dialect == Dialect::Grok, strictness == Strictness::Stored);
+    let pattern = if is_grok && !is_stored { pattern.to_owned() } else { expand_quotations(pattern) };
     let mut parser = Parser {
         rest: &pattern,
         dialect,
+        is_stored,
         flags: Flags { has_unix_lines: is_grok, is_multiline: is_grok, ..Flags::default() },
         depth: 0,
         are_groups_closed: Vec::new(),
@@ -151,7 +158,7 @@ impl<'a> Parser<'a> {
             if self.flags.has_comments && self.take_prefix("#") {
                 self.rest =
                     &self.rest[self.rest.find(self.list_line_terminators()).unwrap_or(self.rest.len())..];
-            } else if self.dialect == Dialect::Grok && self.take_prefix("(?#") {
+            } else if (self.dialect == Dialect::Grok || self.is_stored) && self.take_prefix("(?#") {
                 self.take_until(')')?;
             } else {
                 return Ok(());
@@ -280,11 +287,13 @@ impl<'a> Parser<'a> {
             return Ok(Some(Expression::Atomic(parse_body(self)?)));
         }
         let number = self.are_groups_closed.len() + 1;
-        if self.take_prefix("?<") {
-            let name = self.take_until('>')?;
+        let is_quoted = self.is_stored && self.take_prefix("?'");
+        if is_quoted || self.take_prefix("?<") || self.is_stored && self.take_prefix("?P<") {
+            let name = self.take_until(if is_quoted { '\'' } else { '>' })?;
             let is_valid = name.starts_with(|character: char| character.is_ascii_alphabetic())
                 && name.chars().all(|character| character.is_ascii_alphanumeric() || character == '_');
-            if !is_valid || self.group_numbers.insert(name.to_owned(), number).is_some() {
+            let is_new = *self.group_numbers.entry(name.to_owned()).or_insert(number) == number;
+            if !(is_valid && is_new || self.is_stored) {
                 return Err(
                     self.create_error(format_args!("the group name [{name:.100}] is invalid or repeated"))
                 );
@@ -337,14 +346,16 @@ impl<'a> Parser<'a> {
             _ if !rest.starts_with('}') => None,
             None => parse_count(text).map(|count| (count, count)),
             Some((min_text, "")) => parse_count(min_text).map(|count| (count, usize::MAX)),
-            Some(("", max_text)) if self.dialect == Dialect::Grok => {
+            Some(("", max_text)) if self.dialect == Dialect::Grok || self.is_stored => {
                 parse_count(max_text).map(|count| (0, count))
             }
             Some((min_text, max_text)) => parse_count(min_text).zip(parse_count(max_text)),
         };
         match counts {
             Some((min_count, max_count)) if min_count <= max_count => self.rest = &rest[1..],
-            None if text.is_empty() || self.dialect == Dialect::Grok && !rest.starts_with('}') => {}
+            None if text.is_empty()
+                || self.is_stored
+                || self.dialect == Dialect::Grok && !rest.starts_with('}') => {}
             _ => return Err(self.create_error("the repetition is invalid")),
         }
         Ok(counts)
