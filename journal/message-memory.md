@@ -38,3 +38,9 @@ Each socket has an account with 8 KiB free. Above that it is charged to its tena
 A one-core searcher with 2,048 MB has a cache of 1,187 MB, and budgets of 338 for work, 256 for bodies, 169 for messages and 141 for connections. No one kind of request fills them all,
 but several tenants could. Smaller budgets would refuse requests that work today, so the cache yields instead: above 88% of the limit the searcher returns its free pages, and then
 shrinks its cache by the excess. It regains the memory over a few seconds.
+
+## Equal views
+
+With the messages bounded, 100 concurrent ES|QL counts of 60 cold indexes with 1 MB of paths each took an indexer to 703 MB instead of 3,276. But each search still loaded its own 60 MB,
+so 40 of them got 503 after 8 s, and another tenant waited 2.5 s. Now one search loads the views, and equal ones wait and then ask only for changes (`first_loads.rs`).
+They cannot share its answer, since a check must be sent after its search began. The cost is a second round trip for those that wait.

@@ -4,6 +4,7 @@
 //! asks the shard's owner, in a batch with other searches (`checks`), and waits if there is no owner (`parking`).
 
 mod checks;
+mod first_loads;
 mod leases;
 mod parking;
 mod views;

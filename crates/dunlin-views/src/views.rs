@@ -34,10 +34,13 @@ use tokio::sync::Notify;
 use self::index_set::SetCache;
 pub use self::index_set::{IndexSet, SetCheck, SetSelection};
 use crate::checks::CheckClass;
+use crate::first_loads::FirstLoads;
 use crate::leases::{LeaseTable, ReadLease, ViewKey};
 use crate::parking::ShardChecker;
 
 const MINUTE: Timestamp = 60_000_000_000;
+/// The views of fewer indexes cost less than a second round trip.
+const MIN_SHARED_LOAD_INDEX_COUNT: usize = 4;
 /// A view reaches back by the first of these that covers its search, so ranges that move share one view.
 const VIEW_SPANS: [Timestamp; 3] = [65 * MINUTE, 25 * 60 * MINUTE, 8 * 24 * 60 * MINUTE];
 /// The time between a failed request for a read lease and the next.
@@ -168,6 +171,7 @@ pub struct ViewCache {
     charged_views: BoundedCache<u64, ViewKey>,
     leases: LeaseTable,
     sets: SetCache,
+    first_loads: FirstLoads,
     leased_view_count: Counter,
     /// Receives the announced segments of each lease renewal.
     pub announcement_handler: OnceLock<AnnouncementHandler>,
@@ -185,6 +189,11 @@ fn quantize_start_time(start_time: Timestamp, now: Timestamp, index: IndexUuid) 
     let (step, earliest) = (span / 4, now.saturating_sub(span));
     let phase = (index.0 >> 1) as Timestamp % step;
     earliest.saturating_sub(earliest.saturating_sub(phase).rem_euclid(step))
+}
+
+/// UUIDs are random.
+fn hash_indexes(uuids: impl Iterator<Item = IndexUuid>) -> u64 {
+    uuids.fold(0, |hash, uuid| hash.rotate_left(5).wrapping_add(uuid.0))
 }
 
 fn sort_segments(mut segments: Vec<Arc<SegmentEntry>>) -> SegmentList {
@@ -233,6 +242,7 @@ impl ViewCache {
             checker: ShardChecker::new(environment, membership),
             announcement_handler: OnceLock::new(),
             sets: SetCache::new(set_cache_bytes),
+            first_loads: FirstLoads::default(),
             leases: LeaseTable::new(min_leased_check_rate),
             leased_view_count: environment.register_metric(
                 "leased_views",
@@ -288,6 +298,11 @@ impl ViewCache {
         if stale_indexes.is_empty() { Resolved::Current(snapshot) } else { Resolved::Stale(stale_indexes) }
     }
 
+    /// Any other check may wait long for its owner, and a second wait would double that.
+    fn can_share_load(&self, shard: ShardId, requirement: ViewRequirement) -> bool {
+        requirement == ViewRequirement::Recent && self.checker.get_outage_duration(shard).is_zero()
+    }
+
     async fn acquire_shard(
         self: &Arc<Self>,
         shard: ShardId,
@@ -296,13 +311,26 @@ impl ViewCache {
         request_share: f64,
     ) -> Resolved<(SequenceNumber, Vec<SnapshotPart>)> {
         let environment = &self.environment;
-        let (now, wall_time) = (environment.get_monotonic_time(), environment.get_wall_time());
+        let (mut now, mut wall_time) = (environment.get_monotonic_time(), environment.get_wall_time());
         let create_key = |index: &u32| {
             let uuid = request.indexes[*index as usize].uuid;
             (shard, uuid, quantize_start_time(request.start_time, wall_time, uuid))
         };
         let keys: Vec<ViewKey> = indexes.iter().map(create_key).collect();
-        let bases: Vec<_> = keys.iter().map(|key| self.views.get(key)).collect();
+        let list_bases = || Vec::from_iter(keys.iter().map(|key| self.views.get(key)));
+        let (mut bases, mut timeout, mut _load) = (list_bases(), request.timeout, None);
+        if bases.iter().filter(|base| base.is_none()).count() >= MIN_SHARED_LOAD_INDEX_COUNT
+            && self.can_share_load(shard, request.requirement)
+        {
+            let key = (shard, hash_indexes(keys.iter().map(|key| key.1)));
+            _load = Box::pin(self.first_loads.begin_load(environment, key, timeout)).await;
+            if _load.is_none() {
+                let arrival_time = std::mem::replace(&mut now, environment.get_monotonic_time());
+                wall_time = environment.get_wall_time();
+                (bases, timeout) =
+                    (list_bases(), timeout.min(VIEW_TIMEOUT).saturating_sub(now - arrival_time));
+            }
+        }
         let cached_sequence = bases.iter().flatten().map(|base| base.sequence).max().unwrap_or_default();
         let session_sequence = request.session.get_sequence(shard);
         if request.requirement.accepts_recent_view() && request.may_use_lease {
@@ -344,7 +372,7 @@ impl ViewCache {
         };
         let result = tokio::select! {
             biased;
-            result = self.checker.check_shard(class, &check, request.timeout) => result,
+            result = self.checker.check_shard(class, &check, timeout) => result,
             error = self.wait_for_cached_fallback(shard, indexes, request), if class == CheckClass::AllowsStale => Err(error),
         };
         let checked = result.and_then(|view| {

@@ -265,3 +265,19 @@ async fn moving_range_reuses_the_parts_of_a_large_segment() {
     let status = cluster.searchers[0].get_status();
     assert!(status.result_cache_hit_count >= 50, "{status:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_first_searches_load_their_views_once() {
+    let mut cluster = TestCluster::start(1, SearcherConfig::default()).await;
+    let indexes = [1, 2, 3, 4].map(|number| create_index(number, &[1]));
+    for index in &indexes {
+        cluster.add_segment(index, 1, 100, Residence::OwnerAndStore).await;
+    }
+    cluster.owner.lock().view_delay = Duration::from_millis(100);
+    let search_after = async |milliseconds| {
+        cluster.environment.sleep(Duration::from_millis(milliseconds)).await;
+        cluster.assert_search(&indexes.each_ref()).await;
+    };
+    futures::future::join_all([0, 10, 20, 30].map(search_after)).await;
+    assert_eq!(cluster.owner.lock().full_view_count, indexes.len());
+}

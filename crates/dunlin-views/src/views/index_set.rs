@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use super::key_filters::{FilterSlot, KeyFilters};
 use super::{
     MINUTE, Resolved, SegmentList, Snapshot, SnapshotPart, StaleIndex, VIEW_SPANS, ViewCache,
-    estimate_entry_bytes, quantize_start_time, sort_segments,
+    estimate_entry_bytes, hash_indexes, quantize_start_time, sort_segments,
 };
 use crate::checks::CheckClass;
 
@@ -81,6 +81,11 @@ pub(super) struct SetCache {
 impl SetCache {
     pub(super) fn new(capacity_bytes: u64) -> Self {
         Self { capacity_bytes, sets: Mutex::default(), filters: Arc::default() }
+    }
+
+    fn find_set(&self, key: SetKey, indexes: &[IndexUuid]) -> Option<(Arc<ShardSet>, SequenceNumber)> {
+        let cached = self.sets.lock().get(&key).map(|set| (set.view.clone(), set.sequence));
+        cached.filter(|(view, _)| *view.indexes == *indexes)
     }
 
     fn insert_set(&self, key: SetKey, set: CachedSet) {
@@ -177,11 +182,10 @@ impl ViewCache {
         let now = self.environment.get_wall_time();
         let span_number = VIEW_SPANS.partition_point(|span| now.saturating_sub(*span) > start_time);
         let create_shard = |(number, (positions, uuids)): (usize, (Vec<u32>, Vec<IndexUuid>))| {
-            // UUIDs are random, and a collision only replaces an entry.
-            let hash = uuids.iter().fold(0_u64, |hash, uuid| hash.rotate_left(5).wrapping_add(uuid.0));
+            // A collision only replaces an entry.
+            let hash = hash_indexes(uuids.iter().copied());
             let key = (ShardId(number as _), hash, span_number);
-            let cached = self.sets.sets.lock().get(&key).map(|set| (set.view.clone(), set.sequence));
-            let (view, sequence) = cached.filter(|(view, _)| *view.indexes == uuids).unzip();
+            let (view, sequence) = self.sets.find_set(key, &uuids).unzip();
             SetShard {
                 key,
                 start_time: quantize_start_time(start_time, now, IndexUuid(key.1)),
@@ -427,7 +431,21 @@ impl IndexSet<'_> {
 
     /// Checks every shard with its owner. Returns whether [`Self::merge_field_kinds`] may have changed.
     pub async fn check_views(&mut self, check: &SetCheck<'_>) -> Resolved<bool> {
-        let (cache, cluster) = (self.cache, self.cache.membership.get_state());
+        let (cache, start_time) = (self.cache, self.cache.environment.get_monotonic_time());
+        let (mut has_new_kinds, mut _load) = (false, None);
+        if let Some((shard, hash, _)) =
+            self.shards.iter().find(|shard| shard.find_base().is_none()).map(|shard| shard.key)
+            && cache.can_share_load(shard, check.requirement)
+        {
+            _load = cache.first_loads.begin_load(&cache.environment, (shard, hash), check.timeout).await;
+            for shard in self.shards.iter_mut().filter(|shard| shard.find_base().is_none()) {
+                if let Some((view, sequence)) = cache.sets.find_set(shard.key, &shard.indexes) {
+                    (shard.view, shard.sequence, has_new_kinds) =
+                        (Some(view), shard.sequence.max(sequence), true);
+                }
+            }
+        }
+        let cluster = cache.membership.get_state();
         // Full lists are large, so a shard without a cached view has a request of its own.
         let mut batches = BTreeMap::<_, Vec<usize>>::new();
         for (number, shard) in self.shards.iter_mut().enumerate() {
@@ -435,7 +453,7 @@ impl IndexSet<'_> {
             let owner = cluster.get_shard_owner(shard.key.0).map(|owner| owner.id);
             batches.entry((owner, shard.find_base().is_none().then_some(number))).or_default().push(number);
         }
-        let (shards, start_time) = (&self.shards, cache.environment.get_monotonic_time());
+        let shards = &self.shards;
         let check_batch = async |numbers: Vec<usize>| {
             let batch: Vec<_> = numbers.iter().map(|number| &shards[*number]).collect();
             let results =
@@ -447,7 +465,7 @@ impl IndexSet<'_> {
                 .map(|(shard, result)| cache.retry_set_check(shard, check, start_time, result));
             numbers.into_iter().zip(join_all(retries).await)
         };
-        let (mut has_new_kinds, mut stale_indexes) = (false, Vec::new());
+        let mut stale_indexes = Vec::new();
         for (number, result) in join_all(batches.into_values().map(check_batch)).await.into_iter().flatten() {
             let shard = &mut self.shards[number];
             let is_large = result.as_ref().is_ok_and(|view| view.changes.len() > 256);
