@@ -15,7 +15,7 @@ until it is written, from its first fragment on the other node, and for some met
 | A tenant field in each request, and a reservation in each handler | That was the design, and three handlers had forgotten it. |
 | Start no handler while the outbox is full | Not enough: 600 gets start together, and answer after one ownership probe. |
 | Charge the node's budget | Not built. A bulk that holds its tenant's share would fail its own catalog reads, and a cold set view of 200 MB would get 400 where it is answered now. |
-| Measure a message, and then encode it | Compressed responses would be compressed twice. The encoder asks before each growth of its buffer instead. |
+| Measure a message, and then encode it | Compressed responses would be compressed twice, so the encoder asks before each growth of its buffer. |
 | Refuse any response | A write's outcome would be lost. Such a response waits unencoded for its connection's one permit. |
 | Chosen: a second budget of half the size, with the admission rule of writes | A request alone is always served, so every refusal is a 429 that waiting resolves. |
 
@@ -37,10 +37,28 @@ Each socket has an account with 8 KiB free. Above that it is charged to its tena
 
 A one-core searcher with 2,048 MB has a cache of 1,187 MB, and budgets of 338 for work, 256 for bodies, 169 for messages and 141 for connections. No one kind of request fills them all,
 but several tenants could. Smaller budgets would refuse requests that work today, so the cache yields instead: above 88% of the limit the searcher returns its free pages, and then
-shrinks its cache by the excess. It regains the memory over a few seconds.
+shrinks its cache by the excess. It regains the memory over a few seconds. With a full cache, 8,000 unfinished requests and four keys sending gets, searches and bulks, it peaked at 1,811 MB.
 
-## Equal views
+## Equal views and long encodings
 
-With the messages bounded, 100 concurrent ES|QL counts of 60 cold indexes with 1 MB of paths each took an indexer to 703 MB instead of 3,276. But each search still loaded its own 60 MB,
-so 40 of them got 503 after 8 s, and another tenant waited 2.5 s. Now one search loads the views, and equal ones wait and then ask only for changes (`first_loads.rs`).
-They cannot share its answer, since a check must be sent after its search began. The cost is a second round trip for those that wait.
+One search now loads cold views, and equal ones wait and then ask only for changes (`first_loads.rs`). They cannot share its answer, since a check must be sent after
+its search began. The cost is a second round trip for those that wait. It gains nothing for a set that exceeds its cache: of 30 counts of one with 200 MB,
+12 were answered without it and 2 with it, in one run each.
+
+With the messages bounded, 100 concurrent ES|QL counts of 60 indexes with 1 MB of paths each took an indexer to 703 MB instead of 3,276. But 40 of them got 503 after 8 s,
+and another tenant waited 2.5 s. **Wrong guess:** that they loaded their views. With shared loads the other tenant waited 7.5 s. The root compressed 60 MB of types for each count,
+on its I/O thread, before the budget saw a byte. **Failed:** measuring each long response first, which compressed it once more, so the searcher stopped answering.
+Now a root estimates its uncompressed bytes. Over 1 MiB they are charged, and encoded on the CPU pool. Then 97 got 429 within 1 s, and the other tenant waited 0.05 s.
+
+## Cost
+
+CPU time of both nodes in µs, as the median and range of five alternating rounds of `measure_tls_cost.py`'s workloads: release builds of 0.5.0 and of d146c0f5, which also has other fixes.
+The machine had a load average of about 80, so the ranges overlap. The differences were not attributed to single changes.
+
+| | 0.5.0 | d146c0f5 | 0.5.0, TLS | d146c0f5, TLS |
+|---|--:|--:|--:|--:|
+| Search without hits | 308 (291-339) | 320 (314-353) | 398 (370-502) | 414 (386-418) |
+| With 100 hits | 1,337 (1,127-1,407) | 1,173 (1,095-1,593) | 1,084 (1,025-1,330) | 1,328 (1,037-1,429) |
+| Without hits, on a new connection | 428 (395-465) | 469 (450-493) | 1,402 (1,352-1,966) | 1,713 (1,465-1,769) |
+| Line of a bulk | 3.63 (3.38-3.78) | 3.73 (3.46-4.12) | 3.82 (3.73-4.59) | 4.07 (3.67-4.30) |
+| Line of a gRPC export | 2.15 (1.84-2.37) | 2.44 (2.22-2.61) | | |

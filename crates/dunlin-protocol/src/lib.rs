@@ -47,12 +47,17 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     const IS_CHANGE: bool = false;
     const MESSAGE_POLICY: MessagePolicy = MessagePolicy::Required;
     type Response: Serialize + DeserializeOwned + Send + 'static;
+
+    /// For a refusable response that is compressed, so that its message shows neither its memory nor its cost.
+    fn estimate_uncompressed_bytes(_response: &Self::Response) -> usize {
+        0
+    }
 }
 
 /// Implements [`Rpc`]: `declare_rpc!(100, Request => Response)`.
 #[macro_export]
 macro_rules! declare_rpc {
-    ($method:expr, $request:ty => $response:ty $(, policy = $policy:ident)? $(, max_inline_response_bytes = $max_bytes:expr)? $(, is_change = $is_change:expr)?) => {
+    ($method:expr, $request:ty => $response:ty $(, policy = $policy:ident)? $(, max_inline_response_bytes = $max_bytes:expr)? $(, is_change = $is_change:expr)? $(, uncompressed_bytes = $estimate:path)?) => {
         impl $crate::Rpc for $request {
             const METHOD: u16 = $method;
             const NAME: &str = stringify!($request);
@@ -60,6 +65,7 @@ macro_rules! declare_rpc {
             $(const IS_CHANGE: bool = $is_change;)?
             $(const MESSAGE_POLICY: $crate::MessagePolicy = $crate::MessagePolicy::$policy;)?
             type Response = $response;
+            $(fn estimate_uncompressed_bytes(response: &Self::Response) -> usize { $estimate(response) })?
         }
     };
 }

@@ -46,8 +46,18 @@ pub(crate) struct RootResponse {
     pub response: SearchResponse,
 }
 
+fn estimate_root_bytes(reply: &Reply<Resolved<RootResponse>>) -> usize {
+    let Ok(Resolved::Current(RootResponse { response })) = &reply.body else { return 0 };
+    // A message has each table once.
+    let mut versions = dunlin_core::HashSet::default();
+    let tables = response.field_kinds.iter().filter(|kinds| versions.insert(kinds.get_version()));
+    tables.map(|kinds| kinds.estimate_memory_bytes()).sum::<usize>()
+        + response.rows.iter().map(|row| row.source.len()).sum::<usize>()
+        + response.result.fields.keys().map(|path| path.len()).sum::<usize>()
+}
+
 // Decoding a listing of fields takes about 0.1 s for each compressed MB.
-declare_rpc!(302, RootRequest => Reply<Resolved<RootResponse>>, policy = Refusable, max_inline_response_bytes = 256 << 10);
+declare_rpc!(302, RootRequest => Reply<Resolved<RootResponse>>, policy = Refusable, max_inline_response_bytes = 256 << 10, uncompressed_bytes = estimate_root_bytes);
 
 /// A segment, with what decides where its bytes are cached.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use dunlin_core::codec::decode_message;
 use dunlin_core::{
-    Environment, Error, ErrorKind, MemoryBudget, MemoryReservation, Result, get_request_identity,
-    measure_allocation,
+    CpuPriority, Environment, Error, ErrorKind, MemoryBudget, MemoryReservation, Result,
+    get_request_identity, measure_allocation,
 };
 use dunlin_protocol::{MessagePolicy, Rpc};
 use serde::Serialize;
@@ -19,6 +19,8 @@ use super::frame::{FRAGMENT_BYTES, Message};
 
 /// The limit of client connections bounds the number of smaller messages.
 pub(super) const MAX_UNCHARGED_BYTES: usize = 16 << 10;
+/// A response that is longer before its compression is encoded on the CPU pool, in its tenant's share.
+const MAX_INLINE_BYTES: usize = 1 << 20;
 const MIN_CAPACITY_BYTES: usize = 32 << 20;
 /// For the messages that no client's request has caused, or that several requests share.
 const INTERNAL_TENANT: u64 = u64::MAX;
@@ -27,6 +29,10 @@ const REFUSAL_CONTEXT: &str = "cannot hold an internal message";
 /// Whether a call failed for its tenant's memory, which says nothing about the peer's health.
 pub fn is_message_refusal(error: &Error) -> bool {
     error.kind == ErrorKind::Overloaded && error.message.starts_with(REFUSAL_CONTEXT)
+}
+
+fn get_tenant() -> u64 {
+    get_request_identity().map_or(INTERNAL_TENANT, |identity| identity.tenant)
 }
 
 /// Whether the current request's calls of `R` may fail for memory.
@@ -47,16 +53,18 @@ pub(super) fn decode_measured_message<T: DeserializeOwned>(bytes: &[u8]) -> (Res
 
 /// It is apart from the node's budget, so that a tenant's buffered writes do not fail its reads, nor the reverse.
 #[derive(Clone)]
-pub(super) struct MessageBudget(Arc<MemoryBudget>);
+pub(super) struct MessageBudget(Arc<(Arc<MemoryBudget>, Environment)>);
 
 impl MessageBudget {
     pub fn new(environment: &Environment) -> Self {
-        Self(MemoryBudget::new(MIN_CAPACITY_BYTES.max(environment.get_memory_budget().get_capacity() / 2)))
+        let capacity = MIN_CAPACITY_BYTES.max(environment.get_memory_budget().get_capacity() / 2);
+        Self(Arc::new((MemoryBudget::new(capacity), environment.clone())))
     }
 
     /// An empty reservation of the current request.
     pub fn create_reservation(&self) -> MemoryReservation {
-        self.0.create_reservation(get_request_identity().map_or(INTERNAL_TENANT, |identity| identity.tenant))
+        let (budget, _) = &*self.0;
+        budget.create_reservation(get_tenant())
     }
 
     /// Stops at the first buffer that the budget refuses.
@@ -81,25 +89,56 @@ impl MessageBudget {
         response: Result<R::Response>,
         overdraft: Option<Arc<Semaphore>>,
     ) -> Result<Message> {
-        match self.encode_within_budget(&response) {
-            Err(error) if error.kind == ErrorKind::Overloaded && !is_refusable::<R>() => {}
-            result => return result,
+        if is_refusable::<R>() {
+            return match response.as_ref().map_or(0, R::estimate_uncompressed_bytes) {
+                ..=MAX_INLINE_BYTES => self.encode_within_budget(&response),
+                byte_count => Box::pin(self.encode_on_pool(response, byte_count)).await,
+            };
         }
-        let mut check_length = |byte_count| match byte_count {
-            ..=FRAGMENT_BYTES => Ok(()),
-            _ => Err(Error::new(ErrorKind::Overloaded, REFUSAL_CONTEXT)),
+        let (mut memory, mut permit) = (None, None);
+        let mut check_length = |byte_count| {
+            let Some(overdraft) =
+                overdraft.as_ref().filter(|_| byte_count > FRAGMENT_BYTES && permit.is_none())
+            else {
+                return Ok(());
+            };
+            admit_bytes(memory.get_or_insert_with(|| self.create_reservation()), byte_count).or_else(
+                |error| {
+                    permit = Some(overdraft.clone().try_acquire_owned().map_err(|_| error)?);
+                    Ok(())
+                },
+            )
         };
-        let (message, permit) = match (Message::encode_with_limit(&response, &mut check_length), overdraft) {
-            (Ok(message), _) => (message, None),
-            (Err(_), None) => (Message::encode(&response)?, None),
-            (Err(_), Some(overdraft)) => {
-                let permit = overdraft.acquire_owned().await.ok();
-                (Message::encode(&response)?, permit)
+        let message = match (Message::encode_with_limit(&response, &mut check_length), overdraft) {
+            (Err(error), Some(overdraft)) if error.kind == ErrorKind::Overloaded => {
+                memory = None;
+                permit = overdraft.acquire_owned().await.ok();
+                Message::encode(&response)?
             }
+            (result, _) => result?,
         };
-        let memory = self.create_reservation();
+        if message.get_body().len() <= MAX_UNCHARGED_BYTES {
+            return Ok(message);
+        }
+        let memory = memory.unwrap_or_else(|| self.create_reservation());
         memory.force_resize(message.get_body().len());
         Ok(message.with_memory(memory, permit))
+    }
+
+    /// `byte_count` is the memory of `value`, which is charged while it waits.
+    async fn encode_on_pool<T: Serialize + Send + 'static>(
+        &self,
+        value: T,
+        byte_count: usize,
+    ) -> Result<Message> {
+        let ((_, environment), memory) = (&*self.0, self.create_reservation());
+        admit_bytes(&memory, byte_count)?;
+        let encode = move || {
+            let message = Message::encode(&value)?;
+            memory.force_resize(message.get_body().len());
+            Ok(message.with_memory(memory, None))
+        };
+        environment.run_tenant_job(CpuPriority::Foreground, get_tenant(), encode).await?
     }
 
     /// The reservation covers the decoded request. `LargeRequests` bounds those that cannot be refused.
