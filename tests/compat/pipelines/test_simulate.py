@@ -46,11 +46,18 @@ def simulate_case(server: Server, case: Case, parameters: str) -> list[str]:
     ]
 
 
-def names_dotted_key(case: Case, source: Json) -> bool:
-    """Only Dunlin reaches such a key, so the results must differ. `dunlin-pipeline` tests Dunlin's."""
+def simulate_reference(server: Server, case: Case, parameters: str) -> list[str]:
+    """Dunlin reads the key `f.g` as OpenSearch reads the nested field. It creates no empty parent, and keeps an unchanged key."""
     name = get_processor_name(case)
-    field = case[0]["processors"][0][name].get("field")
-    return name in ("remove", "rename", "set") and source == {"f.g": 1} and field == "f.g"
+    results = simulate_case(server, case, parameters)
+    options = case[0]["processors"][0][name]
+    if name in ("remove", "rename", "set") and options.get("field") == "f.g" and {"f.g": 1} in case[1]:
+        (text,) = simulate_case(server, (case[0], [{"f": {"g": 1}}]), parameters)
+        result = json.loads(text.replace('{"f": {"g": 1}}', '{"f.g": 1}'))
+        if result["doc"]["_source"].get("f") == {}:
+            del result["doc"]["_source"]["f"]
+        results[case[1].index({"f.g": 1})] = json.dumps(result, sort_keys=True)
+    return results
 
 
 def assert_equal_results(servers: list[Server], cases: list[Case], parameters: str = "") -> None:
@@ -58,9 +65,12 @@ def assert_equal_results(servers: list[Server], cases: list[Case], parameters: s
         f"{case[0]} on {source}\n  Dunlin:     {actual}\n  OpenSearch: {expected}"
         for case in cases
         for source, actual, expected in zip(
-            case[1], *(simulate_case(server, case, parameters) for server in servers), strict=True
+            case[1],
+            simulate_case(servers[0], case, parameters),
+            simulate_reference(servers[1], case, parameters),
+            strict=True,
         )
-        if (actual != expected) != names_dotted_key(case, source)
+        if actual != expected
     ]
     assert cases
     if differences:
