@@ -394,3 +394,34 @@ async fn full_table_has_the_kind_that_another_shard_decided() {
         "the full table lacks the kind"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn frequent_path_replaces_the_removed_ones_of_a_full_table_with_the_types_of_every_segment() {
+    // No two segments fit in a merge, so they outnumber those that a sample draws.
+    let config = IndexerConfig { max_merge_bytes: 256, ..create_review_config(30) };
+    let (cluster, index) = (Cluster::start(1, 1, config).await, create_index(1, 1));
+    let members =
+        Vec::from_iter((0..dunlin_schema::MAX_STORED_PATH_COUNT).map(|number| format!(r#""key{number}":1"#)));
+    cluster
+        .write_documents(
+            &index,
+            &[create_put("a", &format!("{{{}}}", members.join(","))), create_delete("a")],
+        )
+        .await;
+    for number in 0..70 {
+        let (source, row_count) =
+            if number == 20 { (r#"{"amount":9.5,"rare":true}"#, 1) } else { (r#"{"amount":10}"#, 50) };
+        let batch = cluster.create_batch(&index, &vec![create_put("", source); row_count]);
+        cluster.send_batch(&batch).await;
+        assert_eq!(find_kind(&cluster, &index, "amount").await, None);
+    }
+    assert!(
+        get_full_list(&cluster.get_view(&create_view_request(&index, ViewRequirement::Recent)).await).len()
+            > 64
+    );
+    cluster.sleep_seconds(60.0).await;
+    let kinds = fetch_first_values(&cluster, &index, Timestamp::MIN).await.get_kinds().clone();
+    let actual =
+        Vec::from_iter(kinds.list_paths().map(|(path, kind)| (path, kind.json_types.has_fractions())));
+    assert_eq!(actual, [("amount", true), ("rare", false)]);
+}
