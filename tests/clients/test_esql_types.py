@@ -217,3 +217,18 @@ def test_command_line_prints_warnings(url: str) -> None:
 def test_patterns_read_messages_of_any_type(url: str) -> None:
     output = run_command(url, "patterns", "--index=typed-flags,typed-numbers", "--json", "--limit=1").stdout
     assert json.loads(output)["count"] == 2
+
+
+@pytest.mark.xfail(strict=True, reason="see the options in journal/esql-per-index-binding.md")
+@pytest.mark.parametrize(
+    ("index", "other_index", "commands"),
+    [
+        ("times", "nanos", 'WHERE @timestamp == "2026-01-02T03:04:05Z" | STATS COUNT(*)'),
+        ("numbers", "flags", "WHERE failed == 1 | STATS COUNT(*)"),
+    ],
+)
+def test_type_in_another_index_changes_no_match(
+    url: str, index: str, other_index: str, commands: str
+) -> None:
+    expected = run_query(url, create_query(index, commands))[0]
+    assert run_query(url, create_query(f"{index} {other_index}", commands))[0] == expected
