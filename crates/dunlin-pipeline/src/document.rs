@@ -34,6 +34,8 @@ pub(crate) struct Document<'a> {
     pub current_year: i16,
     /// See `DocumentKind::Partial`.
     pub is_partial: bool,
+    /// The running processor, or one that encloses it, has a condition that reads an unknown field.
+    pub is_condition_assumed: bool,
     /// The fields of a partial document whose value a skipped `set` or `append` would have copied.
     pub uncopied_fields: Vec<&'a str>,
     pub is_source_changed: bool,

@@ -41,9 +41,9 @@ impl AffectedFields {
         match name.map(Path::parse) {
             Some(path) if path.root == Root::Ingest || (path.root, path.keys) == (Root::Metadata, "_id") => {}
             Some(path) if path.root == Root::Source => {
-                // A number selects an array's element, and is no key.
+                // Below the root, a number may select an array's element.
                 let keys = path.list_keys().filter(|key| key.parse::<usize>().is_err());
-                self.keys.push(keys.last().unwrap_or_default().to_owned());
+                self.keys.extend(keys.last().or(path.list_keys().next()).map(str::to_owned));
             }
             // Another `_index` has other pipelines.
             _ => self.has_any_field = true,

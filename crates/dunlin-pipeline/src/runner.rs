@@ -187,6 +187,7 @@ impl<'a> PipelineRunner<'a> {
             captures: &mut self.captures,
             current_year: self.current_year,
             is_partial: kind != DocumentKind::Whole,
+            is_condition_assumed: false,
             uncopied_fields: match kind {
                 DocumentKind::Partial => {
                     self.uncopied_fields.drain(..).map(|name| &*arena.alloc_str(&name)).collect()
@@ -254,20 +255,29 @@ impl<'a> Execution<'a> {
             .into());
         }
         self.depth += 1;
-        let result = processors.iter().try_for_each(|processor| match self.evaluate_condition(processor) {
-            Ok(true) => self.run_with_handlers(processor),
-            Ok(false) => Ok(self.record_status(processor, TraceStatus::Skipped)?),
-            // The processor's own handlers do not catch it, which would skip a redaction.
-            Err(error) => {
-                self.record_status(processor, TraceStatus::Failed(error.clone()))?;
-                Err(Interruption::Failure(error, Some(processor)))
+        let is_condition_assumed = self.document.is_condition_assumed;
+        let result = processors.iter().try_for_each(|processor| {
+            match self.evaluate_condition(processor, is_condition_assumed) {
+                Ok(true) => self.run_with_handlers(processor),
+                Ok(false) => Ok(self.record_status(processor, TraceStatus::Skipped)?),
+                // The processor's own handlers do not catch it, which would skip a redaction.
+                Err(error) => {
+                    self.record_status(processor, TraceStatus::Failed(error.clone()))?;
+                    Err(Interruption::Failure(error, Some(processor)))
+                }
             }
         });
         self.depth -= 1;
+        self.document.is_condition_assumed = is_condition_assumed;
         result
     }
 
-    fn evaluate_condition(&mut self, processor: &'a Processor) -> Result<bool> {
+    fn evaluate_condition(
+        &mut self,
+        processor: &'a Processor,
+        is_outer_condition_assumed: bool,
+    ) -> Result<bool> {
+        self.document.is_condition_assumed = is_outer_condition_assumed;
         self.document.budget.charge_steps(STEPS_PER_PROCESSOR)?;
         match (&processor.operation, &processor.condition) {
             (Operation::Drop, _) if self.kind == DocumentKind::Partial => Ok(false),
@@ -340,6 +350,20 @@ impl<'a> Execution<'a> {
     fn run_processor(&mut self, processor: &'a Processor) -> Result<(), Interruption<'a>> {
         let document = &mut self.document;
         match &processor.operation {
+            // A change that the pipeline might not have made could hide text from a later redaction.
+            Operation::Transform(transform)
+                if self.kind == DocumentKind::Failed
+                    && document.is_condition_assumed
+                    && !matches!(processor.type_name.as_str(), "remove" | "gsub") =>
+            {
+                let is_source_changed = std::mem::take(&mut document.is_source_changed);
+                if transform.transform_document(document).is_err() || document.is_source_changed {
+                    return Err(
+                        format_error!(Validation, "its condition reads a field that the line lacks").into()
+                    );
+                }
+                document.is_source_changed = is_source_changed;
+            }
             Operation::Transform(transform) => match transform.transform_document(document) {
                 Err(error)
                     if self.kind == DocumentKind::Failed

@@ -33,6 +33,7 @@ fn update_is_refused_if_its_result_depends_on_a_missing_field() {
         json!([{"set": {"field": "message", "value": "{{{service}}}: {{{message}}}"}}]),
         json!([{"set": {"field": "text", "value": "{{{service}}}: {{{message}}}"}}, remove]),
         json!([{"set": {"field": "text", "copy_from": "message", "override": false}}, remove]),
+        json!([{"append": {"field": "message", "value": "public", "if": "ctx.audience == 'public'"}}]),
         json!([{"append": {"field": "history", "value": "{{{message}}}"}}, remove]),
     ] {
         let error = run_update(&processors, &json!({"message": "secret"})).unwrap_err();
@@ -62,6 +63,14 @@ fn update_changes_the_fields_that_follow_from_it() {
             json!([{"foreach": {"field": "tags", "processor": {"remove": {"field": "_ingest._value.a"}}}}]),
             source.clone(),
         ),
+        (
+            json!([{"set": {"field": "owner", "copy_from": "message", "if": "ctx.owner == null"}}]),
+            source.clone(),
+        ),
+        (
+            json!([{"trim": {"field": "other", "if": "ctx.other != null"}}, {"set": {"field": "text", "copy_from": "message"}}, remove]),
+            json!({"text": "a"}),
+        ),
         (remove_if("ctx.size() > 1"), json!({})),
         (remove_if("ctx.toString().contains('auth')"), json!({})),
         (remove_if("ctx.message == 'b'"), source.clone()),
@@ -85,6 +94,23 @@ fn failed_line_keeps_the_text_that_its_redactions_leave() {
         (json!([grok]), r#"{"st\u0061tus":"secret"}"#, ""),
         (json!([parse_json, hide_token]), r#"{"body":"{'t\\u006fken': 'secret'}"}"#, ""),
         (json!([grok]), line, line),
+        (json!([grok, {"remove": {"field": "554"}}]), r#"{"554":"secret"}"#, "{}"),
+        (json!([grok, {"set": {"field": "554", "value": "-"}}]), r#"{"554":"secret"}"#, ""),
+        (
+            json!([grok, {"lowercase": {"field": "alias", "target_field": "user"}}]),
+            r#"{"user":"secret"}"#,
+            "",
+        ),
+        (
+            json!([{"date": {"field": "time", "formats": ["UNIX"]}}]),
+            r#"{"@timestamp":1}"#,
+            r#"{"@timestamp":1}"#,
+        ),
+        (
+            json!([grok, {"uppercase": {"field": "message", "if": "ctx.status == '401'"}}, redact("message")]),
+            line,
+            "",
+        ),
         (json!([grok, redact("message")]), line, r#"{"message":"a -"}"#),
         (json!([grok, {"remove": {"field": "message", "if": "ctx.status == '401'"}}]), line, "{}"),
         (json!([grok, {"drop": {"if": "ctx.status == '401'"}}]), line, ""),

@@ -26,9 +26,6 @@ const MAX_UPDATE_MEMBER_COUNT: usize = 1_024;
 /// Its members other than the documents. Their JSON tree takes up to 64 times as much.
 const MAX_UPDATE_OPTION_BYTES: usize = 256 << 10;
 
-const RSYSLOG_SEPARATORS: [&str; 4] =
-    [r#"","_type":""#, r#"","_parent":""#, r#"","pipeline":""#, r#"", "_id":""#];
-
 /// These URL parameters mean the same as the members of an action line.
 const MEMBER_PARAMETERS: [&str; 8] = [
     "routing",
@@ -118,22 +115,24 @@ impl<'a> Action<'a> {
     }
 
     /// rsyslog does not escape the values of an action line, so a quote or a backslash in one makes it invalid JSON.
-    /// A value ends where rsyslog's spelling of another member starts.
+    /// A value ends at a quote and a comma.
     fn read_unescaped_line(&mut self, line: &'a [u8]) -> Option<()> {
         let text = str::from_utf8(line).ok().filter(|_| self.is_repairable && Json::parse(line).is_err())?;
         let (kind, members) = split_rsyslog_action(text)?;
         let values = members.trim_end().strip_suffix(r#""}}"#)?;
-        let cut_value = |rest: &'a str| {
-            &rest[..RSYSLOG_SEPARATORS
-                .iter()
-                .filter_map(|separator| rest.find(separator))
-                .min()
-                .unwrap_or(rest.len())]
-        };
-        let [.., pipeline, id] =
-            RSYSLOG_SEPARATORS.map(|separator| Some(cut_value(values.rsplit_once(separator)?.1)));
-        (self.kind, self.index, self.id) = (kind, Some(cut_value(values).into()), id.map(str::to_owned));
-        self.pipeline = pipeline.map_or(PipelineStep::Default, PipelineStep::from_name);
+        let mut parts = values.split(r#"","#);
+        let (index, mut id, mut is_id_whole) = (parts.next(), None, true);
+        self.pipeline = PipelineStep::Default;
+        for part in parts {
+            let member = part.trim_start().strip_prefix('"').and_then(|member| member.split_once(r#"":"#));
+            match member.and_then(|(key, value)| Some((key, value.trim_start().strip_prefix('"')?))) {
+                Some(("pipeline", name)) => self.pipeline = PipelineStep::from_name(name),
+                Some(("_id", value)) => id = Some(value.to_owned()),
+                Some(("_type" | "_parent", _)) => {}
+                _ => is_id_whole = false,
+            }
+        }
+        (self.kind, self.index, self.id) = (kind, index.map(Cow::from), id.filter(|_| is_id_whole));
         Some(())
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use dunlin_core::limits::{MAX_DOCUMENT_BYTES, MAX_INDEX_NAME_BYTES};
+use dunlin_core::limits::MAX_DOCUMENT_BYTES;
 use dunlin_core::{
     Error, ErrorKind, MemoryBudget, MemoryReservation, Result, Timestamp, convert_to_nanoseconds,
     format_error,
@@ -18,7 +18,7 @@ use jiff::fmt::temporal::DateTimePrinter;
 
 use super::action::{Action, ActionKind};
 use super::plan::{CompletedWrite, WritePlan, check_total_length, estimate_write_memory};
-use super::tenants::IndexPrefix;
+use super::tenants::{IndexPrefix, TenantProtocol};
 use super::text::{decode_text, measure_decoded_length};
 use crate::transport::Request;
 use crate::transport::server::MAX_INLINE_BYTES;
@@ -172,30 +172,26 @@ fn read_index_prefix<'a>(request: &'a Request) -> Result<&'a str> {
     Ok(header.or(request.find_parameter("index_prefix")).unwrap_or(DEFAULT_PREFIX))
 }
 
-/// Writes the documents that `convert_body` adds. With `has_services`, it names each index after a service.
+/// Writes the documents that `convert_body` adds. Without `tenant_protocol`, the request has no tenant.
 pub(super) async fn write_converted_body(
     request: &Request<'_>,
-    has_services: bool,
+    tenant_protocol: Option<TenantProtocol>,
     convert_body: impl Fn(Bytes, &mut Conversion) -> Result<()> + Clone + Send + 'static,
 ) -> Result<CompletedWrite> {
-    let prefix_text = read_index_prefix(request)?;
-    let service_prefix = has_services.then(|| IndexPrefix::read_from(request, prefix_text)).transpose()?;
-    let prefix_text = service_prefix.as_ref().map_or(prefix_text, |prefix| &prefix.text);
+    let prefix = IndexPrefix::read_from(request, tenant_protocol, read_index_prefix(request)?)?;
     let run_conversion = async |job_bytes| {
-        let mut conversion = Conversion::from_request(request, prefix_text, job_bytes <= MAX_INLINE_BYTES);
+        let mut conversion = Conversion::from_request(request, &prefix.text, job_bytes <= MAX_INLINE_BYTES);
         conversion.reserve_memory()?;
         let (body, convert_body) = (request.body.clone(), convert_body.clone());
         let job = move || convert_body(body, &mut conversion).map(|()| conversion);
         request.run_sized_job(job_bytes, job).await
     };
     // Decoding costs up to eight times as much per byte as splitting a bulk.
-    let mut conversion = match run_conversion(request.body.len() * 8).await {
+    let conversion = match run_conversion(request.body.len() * 8).await {
         Err(error) if error.kind == ErrorKind::Preempted => run_conversion(usize::MAX).await,
         result => result,
     }?;
-    if let Some(prefix) = &service_prefix {
-        prefix.separate_targets(request, conversion.plan.get_targets_mut()).await?;
-    }
+    prefix.check_former_names(request, conversion.plan.get_targets()).await?;
     conversion.into_plan().execute(request).await
 }
 
@@ -207,17 +203,6 @@ pub(super) fn check_document_length(byte_count: usize) -> Result<()> {
         InvalidDocument,
         "a record's document has {byte_count} bytes, and the limit is {MAX_DOCUMENT_BYTES}"
     ))
-}
-
-/// `name` is lowercased, and any character that an index name or an expression treats specially becomes an underscore.
-pub(super) fn format_index_name(prefix: &str, name: &str) -> String {
-    let is_special = |character: char| !character.is_alphanumeric() && !matches!(character, '-' | '.');
-    // Lowercasing shortens a character to a third at most.
-    let name = &name[..name.floor_char_boundary(4 * MAX_INDEX_NAME_BYTES)];
-    let prefix = &prefix[..prefix.ceil_char_boundary(MAX_INDEX_NAME_BYTES)];
-    let mut name = [prefix, &name.to_lowercase().replace(is_special, "_")].concat();
-    name.truncate(name.floor_char_boundary(MAX_INDEX_NAME_BYTES));
-    name
 }
 
 pub(super) fn write_time_member(json: &mut JsonWriter, key: &str, time: jiff::Timestamp) {

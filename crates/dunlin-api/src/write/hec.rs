@@ -6,9 +6,8 @@ use dunlin_core::{ErrorKind, Result, convert_to_nanoseconds, format_error};
 use dunlin_dsl::json::{DocumentCursor, JsonWriter, trim_body};
 use serde_json::value::RawValue;
 
-use super::conversion::{
-    Conversion, format_index_name, read_members, read_value_text, write_converted_body, write_time_member,
-};
+use super::conversion::{Conversion, read_members, read_value_text, write_converted_body, write_time_member};
+use super::index_naming::format_index_name;
 use super::non_finite::quote_non_finite_numbers;
 use super::text::{decode_text, measure_escaped_length};
 use crate::status::cluster::serve_readiness;
@@ -74,7 +73,7 @@ async fn store_body(
     }
     let defaults =
         METADATA_NAMES.map(|name| Some(serde_json::Value::from(request.find_parameter(name)?).to_string()));
-    let completed = write_converted_body(request, false, move |body, conversion| {
+    let completed = write_converted_body(request, None, move |body, conversion| {
         convert_body(body, &defaults, conversion)
     });
     if let Some(failures) = completed.await?.find_line_failures() {

@@ -6,6 +6,7 @@ pub(crate) mod conversion;
 pub(crate) mod delete_by_query;
 pub(crate) mod document;
 pub(crate) mod hec;
+mod index_naming;
 mod invalid_lines;
 pub(crate) mod loki;
 pub(crate) mod non_finite;

@@ -106,9 +106,8 @@ impl WritePlan {
         self.actions.len()
     }
 
-    /// No action may be added after a change.
-    pub(super) fn get_targets_mut(&mut self) -> &mut [TargetName] {
-        &mut self.write.targets
+    pub(super) fn get_targets(&self) -> &[TargetName] {
+        &self.write.targets
     }
 
     pub fn list_sources(&self) -> impl Iterator<Item = Bytes> {

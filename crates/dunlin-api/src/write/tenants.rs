@@ -1,54 +1,47 @@
 //! Keeps the tenants of `X-Scope-OrgID` in distinct indexes. See `journal/bugs/loki-tenants-share-index.md`.
 //!
-//! A tenant's indexes start with `logs-{tenant}-`, as does that of a service `{tenant}-billing` without a tenant. So a
-//! tenant's first write records its prefix in the catalog, and such a service then gets `logs-{tenant}~billing`.
-//!
-//! Invariant: a service keeps an index that is older than the record, so its name never changes and can be cached.
+//! Release 0.5.0 gave some tenants other names. Invariant: no write creates a tenant's index without the templates and
+//! pipelines that its former name has, unless a template is meant for the new name.
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
-use dunlin_catalog::{ResolveOptions, ResourceCondition};
+use dunlin_catalog::{ResolveOptions, Template, TemplateKind, select_templates, validate_alias_name};
 use dunlin_core::limits::MAX_INDEX_NAME_BYTES;
-use dunlin_core::{Error, ErrorKind, HashMap, Result, Timestamp, format_error};
+use dunlin_core::{Error, ErrorKind, HashSet, Result, format_error};
 use dunlin_router::TargetName;
+use dunlin_schema::IndexPipelines;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
+use super::index_naming::format_index_name;
+use super::text::decode_text;
 use crate::security::Privileges;
 use crate::transport::Request;
 
 const TENANT_HEADER: &str = "x-scope-orgid";
-/// By a tenant's prefix, the latest creation time of the indexes that had it before the tenant's first write.
-const NAMESPACE: &str = "tenants";
-const MAX_TENANT_COUNT: usize = 100_000;
 const MAX_CACHED_NAME_COUNT: usize = 200_000;
 const MAX_CONCURRENT_READ_COUNT: usize = 64;
 
-/// By the hash of a service's index name or of a tenant's prefix, whether it belongs to a tenant.
+/// The hashes of the pairs of a name and its former name that have passed `check_former_name`.
 #[derive(Default)]
 pub(crate) struct TenantCache {
-    entries: Mutex<HashMap<u64, bool>>,
+    checked_names: Mutex<HashSet<u64>>,
     hasher: foldhash::quality::RandomState,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum TenantProtocol {
+    Loki,
+    Otlp,
 }
 
 /// The start of the index names of a request.
 pub(super) struct IndexPrefix {
     pub text: String,
-    has_tenant: bool,
-}
-
-impl TenantCache {
-    fn find_entry(&self, key: (&str, &str)) -> Option<bool> {
-        self.entries.lock().get(&self.hasher.hash_one(key)).copied()
-    }
-
-    fn insert_entry(&self, key: (&str, &str), belongs_to_tenant: bool) {
-        let mut entries = self.entries.lock();
-        if entries.len() >= MAX_CACHED_NAME_COUNT {
-            entries.clear();
-        }
-        entries.insert(self.hasher.hash_one(key), belongs_to_tenant);
-    }
+    /// That of release 0.5.0.
+    former_text: String,
 }
 
 /// Distinct tenants get distinct names. None has a hyphen, so the pattern `logs-TENANT-*` matches no other tenant.
@@ -66,19 +59,18 @@ fn encode_tenant(tenant: &[u8]) -> String {
         .collect()
 }
 
-/// The latest creation time of the indexes that `expression` selects.
-async fn fetch_creation_time(request: &Request<'_>, expression: &str) -> Result<Option<Timestamp>> {
-    let options =
-        ResolveOptions { ignore_unavailable: true, expand_hidden: true, ..ResolveOptions::default() };
-    let indexes = request.get_catalog()?.fetch_expression(expression, options).await?;
-    Ok(indexes.iter().map(|index| index.metadata.creation_time).max())
-}
-
 impl IndexPrefix {
-    /// Appends the request's tenant, if it has one, and a hyphen to `text`.
-    pub fn read_from(request: &Request, text: &str) -> Result<Self> {
-        let Some(tenant) = request.head.headers.get(TENANT_HEADER).filter(|tenant| !tenant.is_empty()) else {
-            return Ok(Self { text: text.to_owned(), has_tenant: false });
+    /// Appends the request's tenant, if it has one and `protocol` is given, and a hyphen to `text`.
+    pub fn read_from(request: &Request, protocol: Option<TenantProtocol>, text: &str) -> Result<Self> {
+        let tenant = request.head.headers.get(TENANT_HEADER).filter(|tenant| !tenant.is_empty());
+        let Some((tenant, protocol)) = tenant.zip(protocol) else {
+            return Ok(Self { text: text.to_owned(), former_text: text.to_owned() });
+        };
+        let former_text = match protocol {
+            TenantProtocol::Loki => {
+                format_index_name(text, &(decode_text(tenant.as_bytes()).replace('-', "_") + "-"))
+            }
+            TenantProtocol::Otlp => text.to_owned(),
         };
         let text = format!("{text}{}-", encode_tenant(tenant.as_bytes()));
         if text.len() >= MAX_INDEX_NAME_BYTES {
@@ -87,110 +79,91 @@ impl IndexPrefix {
                 "the index prefix and [{TENANT_HEADER}] exceed the limit of {MAX_INDEX_NAME_BYTES} bytes for an index name"
             ));
         }
-        Ok(Self { text, has_tenant: true })
+        Ok(Self { text, former_text })
     }
 
-    /// Records the tenant, or renames those of `targets` that belong to one. Each name is this prefix and a service.
-    pub async fn separate_targets(&self, request: &Request<'_>, targets: &mut [TargetName]) -> Result<()> {
-        let result = match self.has_tenant {
-            true => self.record_tenant(request, targets).await,
-            false => self.rename_services(request, targets).await,
-        };
-        match result {
-            Err(error) if error.kind.is_transient() => Err(Error { kind: ErrorKind::Overloaded, ..error }),
-            result => result,
-        }
-    }
-
-    /// Whether the request could create or write the index `name`. Another fails in the write, with its own error.
-    fn is_writable(request: &Request, name: &str) -> bool {
-        request.principal.has_privileges(name, Privileges::CREATE_DOC)
-            && dunlin_catalog::validate_alias_name(name).is_ok()
-    }
-
-    async fn record_tenant(&self, request: &Request<'_>, targets: &[TargetName]) -> Result<()> {
-        let (cache, prefix) = (&request.api.tenant_cache, self.text.as_str());
-        if cache.find_entry((prefix, "")).is_some()
-            || !targets.iter().any(|target| Self::is_writable(request, &target.name))
-        {
+    /// Fails with `WriteBlocked` if one of `targets`, which start with this prefix, would lose a template or a pipeline.
+    pub async fn check_former_names(&self, request: &Request<'_>, targets: &[TargetName]) -> Result<()> {
+        if self.text == self.former_text {
             return Ok(());
         }
-        let catalog = request.get_catalog()?;
-        if Box::pin(catalog.get_resource(NAMESPACE, prefix)).await?.is_none() {
-            let time = Box::pin(fetch_creation_time(request, &format!("{prefix}*")))
-                .await?
-                .unwrap_or(Timestamp::MIN);
-            let condition =
-                ResourceCondition::CountBelow { limit: MAX_TENANT_COUNT, ignored_keys: Vec::new() };
-            match Box::pin(catalog.put_resource(
-                NAMESPACE,
-                prefix,
-                time.to_le_bytes().to_vec().into(),
-                condition,
-            ))
-            .await
-            {
-                Err(error) if error.kind == ErrorKind::VersionConflict => {
-                    return Err(format_error!(
-                        LimitExceeded,
-                        "the cluster has its limit of {MAX_TENANT_COUNT} values of [{TENANT_HEADER}]"
-                    ));
-                }
-                result => result?,
-            }
+        let cache = &request.api.tenant_cache;
+        let hash_name = |name: &str| cache.hasher.hash_one((name, &self.former_text));
+        // Any other name fails in the write, with its own error.
+        let names = Vec::from_iter(targets.iter().map(|target| target.name.as_str()).filter(|name| {
+            !cache.checked_names.lock().contains(&hash_name(name))
+                && name.starts_with(&self.text)
+                && request.principal.has_privileges(name, Privileges::CREATE_DOC)
+                && validate_alias_name(name).is_ok()
+        }));
+        if names.is_empty() {
+            return Ok(());
         }
-        cache.insert_entry((prefix, ""), true);
+        let check_names = async {
+            let catalog = request.get_catalog()?;
+            let kinds = [TemplateKind::Composable, TemplateKind::Component, TemplateKind::Legacy];
+            let templates = try_join_all(kinds.map(|kind| catalog.list_templates(kind, "*"))).await?;
+            let templates = Vec::from_iter(templates.into_iter().flatten().map(Arc::new));
+            let checks =
+                Vec::from_iter(names.iter().map(|name| self.check_former_name(request, &templates, name)));
+            stream::iter(checks).buffered(MAX_CONCURRENT_READ_COUNT).try_collect::<()>().await
+        };
+        Box::pin(check_names).await.map_err(|error| match error.kind {
+            kind if kind.is_transient() && kind != ErrorKind::WriteBlocked => {
+                Error { kind: ErrorKind::Overloaded, ..error }
+            }
+            _ => error,
+        })?;
+        let mut checked_names = cache.checked_names.lock();
+        if checked_names.len() >= MAX_CACHED_NAME_COUNT {
+            checked_names.clear();
+        }
+        checked_names.extend(names.into_iter().map(hash_name));
         Ok(())
     }
 
-    async fn rename_services(&self, request: &Request<'_>, targets: &mut [TargetName]) -> Result<()> {
-        let (cache, prefix) = (&request.api.tenant_cache, self.text.as_str());
-        let (mut tenant_targets, mut unknown_targets) = (Vec::new(), Vec::new());
-        for (position, TargetName { name, .. }) in targets.iter().enumerate() {
-            let Some(service) = name.strip_prefix(prefix).filter(|service| service.contains('-')) else {
-                continue;
-            };
-            match cache.find_entry((prefix, service)) {
-                Some(belongs_to_tenant) => tenant_targets.extend(belongs_to_tenant.then_some(position)),
-                None => unknown_targets.extend(Self::is_writable(request, name).then_some(position)),
-            }
+    async fn check_former_name(
+        &self,
+        request: &Request<'_>,
+        templates: &[Arc<Template>],
+        name: &str,
+    ) -> Result<()> {
+        let former_name = format_index_name(&self.former_text, &name[self.text.len()..]);
+        let [selected, former_selected] =
+            [name, &former_name].map(|name| select_templates(templates.iter(), name));
+        let (catalog, options) = (
+            request.get_catalog()?,
+            ResolveOptions { ignore_unavailable: true, ..ResolveOptions::default() },
+        );
+        let (indexes, former_indexes) = futures::try_join!(
+            catalog.fetch_expression(name, options),
+            catalog.fetch_expression(&former_name, options)
+        )?;
+        let list_names = |IndexPipelines { default_pipeline, final_pipeline }: IndexPipelines| {
+            Vec::from_iter([default_pipeline, final_pipeline].into_iter().flatten().map(str::to_owned))
+        };
+        let pipelines = Vec::from_iter(
+            selected.iter().flat_map(|template| list_names(template.definition.mapping.get_pipelines())),
+        );
+        let mut former_pipelines =
+            former_indexes.iter().flat_map(|index| list_names(index.metadata.mapping.get_pipelines()));
+        let has_own_template = selected.iter().any(|template| {
+            template.kind != TemplateKind::Component
+                && !template
+                    .patterns
+                    .iter()
+                    .any(|pattern| dunlin_core::matches_wildcard(pattern, &former_name))
+        });
+        let is_equivalent =
+            selected == former_selected && former_pipelines.all(|name| pipelines.contains(&name));
+        if is_equivalent || has_own_template || !indexes.is_empty() {
+            return Ok(());
         }
-        if !unknown_targets.is_empty() {
-            let checks = Vec::from_iter(
-                unknown_targets.iter().map(|&position| self.check_service(request, &targets[position].name)),
-            );
-            let results: Vec<bool> =
-                stream::iter(checks).buffered(MAX_CONCURRENT_READ_COUNT).try_collect().await?;
-            tenant_targets.extend(
-                unknown_targets
-                    .into_iter()
-                    .zip(results)
-                    .filter_map(|(position, result)| result.then_some(position)),
-            );
-        }
-        for position in tenant_targets {
-            let name = format!("{prefix}{}", targets[position].name[prefix.len()..].replace('-', "~"));
-            // A key that may write only under the tenant's prefix is that tenant's.
-            if Self::is_writable(request, &name) {
-                targets[position].name = name;
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether the index `name`, of a service with a hyphen, belongs to a tenant.
-    async fn check_service(&self, request: &Request<'_>, name: &str) -> Result<bool> {
-        let service = &name[self.text.len()..];
-        let tenant_prefix = &name[..=self.text.len() + service.find('-').unwrap_or_default()];
-        let record = request.get_catalog()?.get_resource(NAMESPACE, tenant_prefix).await?;
-        let belongs_to_tenant =
-            match record.and_then(|bytes| bytes[..].try_into().ok()).map(Timestamp::from_le_bytes) {
-                Some(record_time) => {
-                    fetch_creation_time(request, name).await?.is_none_or(|time| time > record_time)
-                }
-                None => false,
-            };
-        request.api.tenant_cache.insert_entry((&self.text, service), belongs_to_tenant);
-        Ok(belongs_to_tenant)
+        Err(format_error!(
+            WriteBlocked,
+            "[{name}] would lack a template or a pipeline of [{former_name}], where release 0.5.0 wrote this tenant's lines; \
+             create that index, or an index template only for [{}*]",
+            self.text
+        ))
     }
 }

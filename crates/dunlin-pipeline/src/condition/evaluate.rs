@@ -25,12 +25,15 @@ pub(super) fn evaluate_condition<'a>(
     expression: &'a Expression,
     document: &mut Document<'a>,
 ) -> Result<bool> {
-    let Document { roots, arena, budget, captures, is_partial, .. } = document;
+    let Document { roots, arena, budget, captures, is_partial, is_condition_assumed, .. } = document;
     let mut evaluator = Evaluator { roots, arena, budget, captures, has_read_missing_field: false };
     match evaluator.evaluate_boolean(expression) {
         Err(error) if error.kind != dunlin_core::ErrorKind::InvalidArgument => Err(error),
         // The stored document may have the field, so a redaction must not be skipped.
-        _ if *is_partial && evaluator.has_read_missing_field => Ok(true),
+        _ if *is_partial && evaluator.has_read_missing_field => {
+            *is_condition_assumed = true;
+            Ok(true)
+        }
         result => result,
     }
 }

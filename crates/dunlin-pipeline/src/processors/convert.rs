@@ -8,6 +8,7 @@ use dunlin_pattern::CaptureType;
 
 use super::{Compiler, FieldPair, Transform};
 use crate::document::{Document, create_field_error};
+use crate::removal::Removals;
 use crate::value::{Value, store_text};
 
 /// The first conversion that succeeds applies.
@@ -79,6 +80,10 @@ impl Transform for Convert {
             type_name: node.read_text()?.to_lowercase(),
             target_types: node.read_choice(&CONVERSIONS)?,
         })
+    }
+
+    fn record_removals(&self, removals: &mut Removals) {
+        self.fields.record_overwrite(removals);
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {

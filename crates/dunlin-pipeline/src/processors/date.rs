@@ -6,6 +6,7 @@ use dunlin_json::{Node, ObjectReader};
 
 use super::{Compiler, FieldPair, Transform};
 use crate::document::{Document, create_field_error};
+use crate::removal::Removals;
 use crate::template::Template;
 use crate::value::Value;
 
@@ -53,6 +54,10 @@ impl Transform for Date {
                 options.take_value("output_format", Node::read_text)?.unwrap_or(DEFAULT_OUTPUT_FORMAT),
             )?,
         })
+    }
+
+    fn record_removals(&self, removals: &mut Removals) {
+        self.fields.record_overwrite(removals);
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {

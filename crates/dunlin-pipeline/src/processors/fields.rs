@@ -93,7 +93,9 @@ impl Transform for Set {
                 Root::Metadata => has_unknown_input,
                 _ if has_target => self.ignores_empty_value && has_unknown_input && inputs.is_empty(),
                 // Only a value that follows from the update may replace the stored one.
-                _ => !self.overrides || has_unknown_input || inputs.is_empty(),
+                _ => {
+                    !self.overrides || has_unknown_input || inputs.is_empty() || document.is_condition_assumed
+                }
             };
             if is_skipped {
                 document.uncopied_fields.extend(inputs);
@@ -126,9 +128,17 @@ impl Transform for Append {
         let path = self.field.resolve_path(document)?;
         if document.is_partial {
             let (inputs, has_unknown_input) = self.value.list_inputs(document)?;
-            if has_unknown_input || document.find_value(path)?.is_none() {
+            if document.find_value(path)?.is_none() {
                 document.uncopied_fields.extend(inputs);
                 return Ok(());
+            }
+            // A later condition may read the list.
+            if has_unknown_input || document.is_condition_assumed {
+                return Err(format_error!(
+                    Validation,
+                    "field [{:.255}] depends on a missing one, so [doc] of an update must have the fields that [append] reads",
+                    path.label
+                ));
             }
         }
         let mut additions = self.value.compute_value(document, false)?.unwrap_or_default().into_elements();

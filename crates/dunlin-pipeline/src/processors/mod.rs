@@ -164,6 +164,14 @@ impl FieldPair {
         })
     }
 
+    /// A result in place of the source keeps its text, and a new `@timestamp` hides none.
+    fn record_overwrite(&self, removals: &mut Removals) {
+        let target = self.target.get_literal();
+        if target.is_none() || (target != self.source.name.get_literal() && target != Some("@timestamp")) {
+            removals.record_overwrite(target);
+        }
+    }
+
     fn set_target<'a>(&'a self, document: &mut Document<'a>, value: Value<'a>) -> Result<()> {
         let path = self.target.resolve_path(document)?;
         document.set_value(path, value)

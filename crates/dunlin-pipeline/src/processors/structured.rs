@@ -39,6 +39,10 @@ impl Transform for JsonProcessor {
         })
     }
 
+    fn record_removals(&self, removals: &mut Removals) {
+        self.fields.record_overwrite(removals);
+    }
+
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
         let path = self.fields.source.name.resolve_path(document)?;
         let value = match document.find_value(path)? {

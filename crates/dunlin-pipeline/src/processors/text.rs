@@ -18,6 +18,10 @@ macro_rules! define_text_processor {
                 FieldPair::take_from(options).map(Self)
             }
 
+            fn record_removals(&self, removals: &mut Removals) {
+                self.0.record_overwrite(removals);
+            }
+
             fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
                 self.0.convert_elements(document, |document, path, value| {
                     document.store_text($convert(require_text(path, value)?)).map(Value::String)

@@ -8,6 +8,7 @@ use dunlin_pattern::Regex;
 
 use super::{Compiler, FieldPair, Transform};
 use crate::document::Document;
+use crate::removal::Removals;
 use crate::value::Value;
 
 const PROPERTIES: [&str; 5] = ["original", "name", "version", "os", "device"];
@@ -159,6 +160,10 @@ impl Transform for UserAgent {
             fields: FieldPair::take_with_default_target(options, "user_agent")?,
             properties: properties.unwrap_or(PROPERTIES.into()),
         })
+    }
+
+    fn record_removals(&self, removals: &mut Removals) {
+        self.fields.record_overwrite(removals);
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {

@@ -65,7 +65,7 @@ async fn write_outcomes() {
         refuses_an_update_that_two_pipelines_would_erase,
         reads_what_rsyslog_does_not_escape,
         treats_an_equal_upsert_as_another_document,
-        separates_a_tenant_from_services_with_its_name,
+        holds_a_tenant_whose_new_name_lacks_its_former_pipeline,
     );
 }
 
@@ -320,37 +320,35 @@ async fn separates_tenants(client: Client) {
     assert_eq!(send_lines(&long_tenant, Protocol::Loki, "", &["api"]).await.0, 400);
 }
 
-async fn separates_a_tenant_from_services_with_its_name(client: Client) {
-    let client = client.with_header("x-dunlin-index-prefix", "mixed-");
-    let create_sender = async |pattern| {
-        let role = json!({"indices": [{"names": [pattern], "privileges": ["create_doc"]}]});
-        create_key(&client, role, json!({})).await.0
+async fn holds_a_tenant_whose_new_name_lacks_its_former_pipeline(client: Client) {
+    let client = client.with_header("x-dunlin-index-prefix", "moved-");
+    let role = json!({"indices": [{"names": ["moved-*"], "privileges": ["create_doc"]}]});
+    let (gateway, _) = create_key(&client, role, json!({})).await;
+    gateway.fetch_json("GET /ready", "").await;
+    let settings = json!({"settings": {"final_pipeline": "moved"}});
+    let put_template = async |name: &str, pattern: &str| {
+        client
+            .fetch_json(
+                &format!("PUT /_index_template/{name}"),
+                json!({"index_patterns": [pattern], "template": settings}),
+            )
+            .await;
     };
-    let (gateway, tenant) = (create_sender("mixed-*").await, create_sender("mixed-acme-*").await);
-    tenant.fetch_json("GET /ready", "").await;
-    send_lines(&gateway, Protocol::Loki, "", &["acme-old"]).await;
-    send_lines(&tenant.with_header("x-scope-orgid", "acme"), Protocol::Loki, "", &["api"]).await;
-    for (node_number, protocol) in [(1, Protocol::Loki), (2, Protocol::Otlp), (1, Protocol::Loki)] {
-        send_lines(
-            &gateway.with_node(node_number),
-            protocol,
-            "",
-            &["acme-api", "acme-new-a", "acme-old", "other-api"],
-        )
-        .await;
-    }
-    send_lines(&tenant, Protocol::Loki, "", &["acme-own"]).await;
-    let expected = [
-        "mixed-acme-api",
-        "mixed-acme-old",
-        "mixed-acme-own",
-        "mixed-acme~api",
-        "mixed-acme~new~a",
-        "mixed-other-api",
-    ];
-    let indexes = client.fetch_json("GET /mixed-*", "").await;
-    assert_eq!(std::collections::BTreeSet::from_iter(list_keys(&indexes)), expected.into());
-    assert_eq!(client.count_documents("mixed-acme-api").await, 1);
+    let send_line = async |protocol, tenant, service| {
+        send_lines(&gateway.with_header("x-scope-orgid", tenant), protocol, "", &[service]).await.0
+    };
+    put_pipeline(&client, "moved", json!([])).await;
+    put_template("moved-former", "moved-team_a-*").await;
+    client.fetch_json("PUT /moved-web", &settings).await;
+    assert_eq!(send_line(Protocol::Loki, "team_a", "api").await, 204);
+    assert_eq!(send_line(Protocol::Loki, "team-a", "api").await, 429);
+    assert_eq!(send_line(Protocol::Loki, "team-a", "new").await, 429);
+    assert_eq!(send_line(Protocol::Otlp, "acme", "web").await, 429);
+    put_template("moved-new", "moved-team~a-*").await;
+    client.fetch_json("PUT /moved-acme-web", "").await;
+    assert_eq!(send_line(Protocol::Loki, "team-a", "api").await, 204);
+    assert_eq!(send_line(Protocol::Otlp, "acme", "web").await, 200);
+    assert_eq!(client.count_documents("moved-*").await, 3);
 }
 
 async fn reads_what_rsyslog_does_not_escape(client: Client) {
@@ -381,6 +379,9 @@ async fn reads_what_rsyslog_does_not_escape(client: Client) {
         client.fetch_json(&format!("POST /_rsyslog/{path}?pipeline=unescaped"), json!({"secret": 1})).await;
     }
     assert_eq!(list_sources(&client, "unescaped_web").await, json!(vec![json!({}); 7]));
+    let bulk = "{\"index\":{\"_index\":\"logins\",\"_id\":\"CORP\\user\"}}\n{}\n";
+    client.fetch_json("POST /_syslog-ng/_bulk", bulk).await;
+    client.fetch_json("GET /logins/_doc/CORP%5Cuser", "").await;
     client.fetch_json("POST /_rsyslog/single/events", "text").await;
     assert_eq!(list_sources(&client, "single").await[0]["message"], "text");
 }

@@ -3,7 +3,8 @@
 use dunlin_core::{Result, format_error};
 use dunlin_dsl::json::JsonWriter;
 
-use crate::write::conversion::{Conversion, UNKNOWN_SERVICE, check_document_length, format_index_name};
+use crate::write::conversion::{Conversion, UNKNOWN_SERVICE, check_document_length};
+use crate::write::index_naming::format_index_name;
 use crate::write::text::decode_text;
 
 /// The buffers of labels or of a line in protobuf, per byte: an escape in JSON has 6, and other copies precede it.

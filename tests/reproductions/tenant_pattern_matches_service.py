@@ -1,6 +1,6 @@
 """The pattern `logs-acme-*` of the Loki tenant `acme` selects only that tenant's lines.
 
-Trigger: the service `acme-billing` writes without a tenant before the tenant's first write. In the control it writes later.
+Trigger: the service `acme-billing` writes without a tenant. The control's service is `billing`.
 """
 
 # Expected failure: always
@@ -12,10 +12,10 @@ from script_support import run_script
 
 
 def count_tenant_lines(is_control: bool) -> tuple[int, int]:
-    pushes = [("acme-billing", {}), ("api", {"X-Scope-OrgID": "acme"})]
+    pushes = [("api", {"X-Scope-OrgID": "acme"}), ("billing" if is_control else "acme-billing", {})]
     with KnownCluster() as cluster:
         port = cluster.get_node("searcher").port
-        for service, headers in reversed(pushes) if is_control else pushes:
+        for service, headers in pushes:
             streams = [{"stream": {"app": service}, "values": [[str(time.time_ns()), "line"]]}]
             require_success(port, "POST", "/loki/api/v1/push", {"streams": streams}, headers)
         return 1, count_documents(port, "logs-acme-*")
