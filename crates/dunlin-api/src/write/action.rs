@@ -209,6 +209,9 @@ impl<'a> Action<'a> {
         }
         // An owner applies an update atomically.
         object.ignore_keys(&["_type", "retry_on_conflict", "_retry_on_conflict"]);
+        if self.is_repairable {
+            object.ignore_keys(&["_parent"]);
+        }
         match object.take_value("op_type", Node::read_text)? {
             Some("create") if self.kind == ActionKind::Index => self.kind = ActionKind::Create,
             Some(name) if name != self.kind.get_name() => {

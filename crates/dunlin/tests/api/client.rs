@@ -76,16 +76,27 @@ impl Client {
             .unwrap_or_else(|error| panic!("{request_line}: {error:?}"))
     }
 
-    /// `request_line` is a method and a path.
+    /// `request_line` is a method and a path. Fails only if no response starts.
     pub async fn try_send_bytes(&self, request_line: &str, body: Vec<u8>) -> reqwest::Result<Response> {
+        self.try_receive_response(request_line, body).await.map(Result::unwrap)
+    }
+
+    /// The inner error is that of a truncated body.
+    pub async fn try_receive_response(
+        &self,
+        request_line: &str,
+        body: Vec<u8>,
+    ) -> reqwest::Result<reqwest::Result<Response>> {
         let (method, path) = request_line.split_once(' ').unwrap();
         let request = self.http.request(method.parse().unwrap(), format!("{}{path}", self.url)).body(body);
         let request = self.headers.iter().fold(request, |request, (name, value)| request.header(name, value));
         let response = request.send().await?;
         let (status, headers) = (response.status().as_u16(), response.headers().clone());
-        let text = String::from_utf8_lossy(&response.bytes().await?).into_owned();
-        let json = serde_json::from_str(&text).unwrap_or_default();
-        Ok(Response { request_line: request_line.to_owned(), status, headers, text, json })
+        Ok(response.bytes().await.map(|bytes| {
+            let text = String::from_utf8_lossy(&bytes).into_owned();
+            let json = serde_json::from_str(&text).unwrap_or_default();
+            Response { request_line: request_line.to_owned(), status, headers, text, json }
+        }))
     }
 
     pub async fn send_request(&self, request_line: &str, body: impl ToString) -> Response {

@@ -42,7 +42,7 @@ const CAUSES: [Cause; 9] = [
 
 #[derive(Debug, PartialEq)]
 struct Outcome {
-    /// 0 for a failed transfer.
+    /// 0 for a truncated response.
     status: u16,
     /// By an item's error or `partial_success`.
     reports_failure: bool,
@@ -99,7 +99,7 @@ async fn send_lines(
         Protocol::Otlp => ("/v1/logs", format!(r#"{{"resourceLogs":[{}]}}"#, lines.join(","))),
     };
     let client = client.with_header("content-type", "application/json");
-    match client.try_send_bytes(&format!("POST {path_prefix}{path}"), body.into()).await {
+    match client.try_receive_response(&format!("POST {path_prefix}{path}"), body.into()).await.unwrap() {
         Ok(Response { status, json, .. }) => {
             (status, json["errors"] == true || json["partialSuccess"].is_object())
         }
@@ -382,6 +382,8 @@ async fn reads_what_rsyslog_does_not_escape(client: Client) {
     let bulk = "{\"index\":{\"_index\":\"logins\",\"_id\":\"CORP\\user\"}}\n{}\n";
     client.fetch_json("POST /_syslog-ng/_bulk", bulk).await;
     client.fetch_json("GET /logins/_doc/CORP%5Cuser", "").await;
+    client.fetch_json("POST /_rsyslog/child/_bulk", "{\"index\":{\"_parent\":\"1\"}}\n{}\n").await;
+    assert_eq!(client.count_documents("child").await, 1);
     client.fetch_json("POST /_rsyslog/single/events", "text").await;
     assert_eq!(list_sources(&client, "single").await[0]["message"], "text");
 }
