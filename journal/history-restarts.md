@@ -22,7 +22,7 @@ A delayed claim can name a stream that was swept, which looks like a log that wa
 
 A repair now costs one restart of all nodes even if all had been stopped, and up to one for each shard or stream that was given up. A new shard's claim sends one more GET, beside a listing.
 
-Open: an older head is restored together with its own copy, the newer copies are deleted, and the leader has forgotten the epoch. The bucket then shows nothing.
+Open: the leader has forgotten the epoch, the newer copies are deleted, and the restored head either has its own copy or may be a first claim. The bucket then equals one in which that head is current.
 
 ## Moves
 

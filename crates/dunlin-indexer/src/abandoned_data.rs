@@ -38,7 +38,11 @@ pub(crate) async fn check_missing_head(
 /// older version of its head.
 pub(crate) async fn check_uncopied_head(node: &Node, head: &Head, etag: &ETag) -> Result<()> {
     // An owner copies its claim before it commits or releases. Those up to `pre_upgrade_epoch` wrote no copies.
-    let has_commit = head.pre_upgrade_epoch.0 == 0 && head.sequence.0 > 0;
+    let has_commit = match head.pre_upgrade_epoch.0 {
+        0 => head.sequence.0 > 0,
+        // Its `sequence` may predate the upgrade. This errs only if every later owner failed right after its claim.
+        epoch => head.epoch.0 > epoch + 1,
+    };
     let is_released = head.pre_upgrade_epoch < head.epoch && head.streams.is_empty();
     if !(has_commit || is_released) || has_head_copy(&node.store, head.shard).await? {
         return Ok(());

@@ -210,6 +210,23 @@ async fn confirms_every_record_after_an_outage() {
     assert_eq!(fixture.fence_and_replay(0, LogPosition(0)).await.unwrap(), positions);
 }
 
+/// A store that skips the condition of a write has the same effect.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a fenced writer confirmed a record")]
+async fn writer_confirms_no_record_after_its_fences_are_deleted() {
+    let fixture = Fixture::new(7);
+    fixture.writer.wait_until_durable(fixture.append_record(0)).await.unwrap();
+    let unfenced_keys = fixture.backend.list_keys();
+    // Without latency, the writer sends no request meanwhile, as if it were paused.
+    let store = Store::new(fixture.environment.clone(), std::sync::Arc::new(fixture.backend.clone()));
+    fence_stream(&fixture.environment, &store, fixture.writer.get_stream_id()).await.unwrap();
+    let mut fence_keys = fixture.backend.list_keys();
+    fence_keys.retain(|key| !unfenced_keys.contains(key));
+    store.delete_objects(&fence_keys).await.unwrap();
+    let result = fixture.writer.wait_until_durable(fixture.append_record(0)).await;
+    assert!(result.is_err(), "a fenced writer confirmed a record");
+}
+
 #[tokio::test(start_paused = true)]
 async fn sweep_leaves_only_fences_and_markers() {
     let fixture = Fixture::new(7);

@@ -88,3 +88,25 @@ async fn copy_of_an_open_log_without_its_newest_slots_loses_no_write() {
     cluster.restart_all_nodes().await;
     assert!(cluster.list_documents(&index).await.len() == 2, "an acknowledged line is missing");
 }
+
+/// A copy leaves no trace in the original, so only a retirement stops the original's nodes.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an acknowledged line is missing")]
+async fn move_without_a_retirement_loses_no_write() {
+    let (cluster, index) = (Cluster::start(3, 1, IndexerConfig::default()).await, create_index(1, 1));
+    cluster.write_documents(&index, &create_lines(0..1)).await;
+    cluster.sleep_seconds(60.0).await;
+    let mut copy = Vec::new();
+    for key in cluster.list_keys("") {
+        copy.push((cluster.store.get_object(&key).await.unwrap().unwrap().bytes, key));
+    }
+    cluster.write_documents(&index, &create_lines(1..2)).await;
+    cluster.kill_node(0);
+    cluster.sleep_seconds(3.0).await;
+    cluster.store.delete_objects(&cluster.list_keys("")).await.unwrap();
+    for (bytes, key) in copy {
+        cluster.store.put_object(&key, vec![bytes]).await.unwrap();
+    }
+    cluster.restart_all_nodes().await;
+    assert!(cluster.list_documents(&index).await.len() == 2, "an acknowledged line is missing");
+}
