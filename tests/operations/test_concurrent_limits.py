@@ -12,6 +12,7 @@ import random
 import resource
 import socket
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -19,7 +20,18 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
-from http2_frames import DATA, END_HEADERS, HEADERS, PREFACE, encode_call_headers, encode_frame
+from http2_frames import (
+    ACK,
+    DATA,
+    END_HEADERS,
+    HEADERS,
+    PREFACE,
+    SETTINGS,
+    WINDOW_UPDATE,
+    encode_call_headers,
+    encode_frame,
+    read_frames,
+)
 from protocol_requests import Entry, encode_otlp_export
 from secured_cluster import TIMEOUT_SECONDS, Cluster, Node, format_bulk, wait_until
 
@@ -30,6 +42,8 @@ LIMITS_MB = {"indexer": 2_048, "searcher": 2_048 - OMITTED_CACHE_MB * 5 // 4}
 MAX_PEAKS_MB = {"indexer": 2_048, "searcher": 2_048 - OMITTED_CACHE_MB}
 # The admitted requests that take longer are abandoned.
 BURST_SECONDS = 1.5
+# These cost little CPU time, so all of them must be answered.
+CHEAP_REQUESTS = ("get", "async_result")
 RANDOM = random.Random(1)
 HOSTS = [f"host-{RANDOM.getrandbits(64):x}" for _ in range(60_000)]
 
@@ -116,7 +130,7 @@ def split_address(node: Node) -> tuple[str, int]:
     return host, int(port)
 
 
-async def send_concurrently(nodes: list[Node], request: bytes) -> Counter[int]:
+async def send_concurrently(nodes: list[Node], request: bytes, timeout: float) -> Counter[int]:
     """Sends `request` once to each of `nodes`. Half of the connections stay open with their response unread."""
     loop = asyncio.get_running_loop()
 
@@ -135,7 +149,7 @@ async def send_concurrently(nodes: list[Node], request: bytes) -> Counter[int]:
         tasks = [
             asyncio.create_task(send_request(stack.enter_context(socket.socket()), node)) for node in nodes
         ]
-        await asyncio.wait(tasks, timeout=BURST_SECONDS)
+        await asyncio.wait(tasks, timeout=timeout)
         unanswered_tasks = [task for task in tasks if task.cancel()]
         await asyncio.gather(*unanswered_tasks, return_exceptions=True)
         return Counter(task.result() for task in tasks if task not in unanswered_tasks)
@@ -202,10 +216,12 @@ def test_concurrent_requests_stay_within_the_limit(tenants: Tenants, name: str) 
         f"{request_line.format(async_id=tenants.async_id)} HTTP/1.1\r\n{headers}Content-Length: {len(body)}"
     )
     request = f"{head}\r\n\r\n".encode() + body
+    timeout = TIMEOUT_SECONDS if name in CHEAP_REQUESTS else BURST_SECONDS
     with check_isolation(tenants):
-        statuses = asyncio.run(send_concurrently(tenants.nodes * 200, request))
+        statuses = asyncio.run(send_concurrently([*tenants.nodes, tenants.nodes[1]] * 200, request, timeout))
     print(f"statuses: {dict(statuses)}")
     assert set(statuses) <= {200, 400, 429}, statuses
+    assert statuses.total() == 600 or name not in CHEAP_REQUESTS
     # A 429 promises that waiting helps.
     wait_until(lambda: read_status(tenants.nodes[1], request) != 429, "the request alone is not refused")
 
@@ -217,7 +233,8 @@ def create_calls(key: str, repeated_count: int, body_frame_count: int) -> bytes:
     frames += [
         encode_frame(DATA, 0, stream_id, bytes(16_000)) for stream_id in range(1, 128, 2)
     ] * body_frame_count
-    return PREFACE + b"".join(frames)
+    # The node's window applies once its settings are acknowledged.
+    return PREFACE + encode_frame(SETTINGS, ACK, 0, b"") + b"".join(frames)
 
 
 LONG_FIELD = b"X-Filler: " + b"x" * 62_000
@@ -225,7 +242,7 @@ LONG_FIELD = b"X-Filler: " + b"x" * 62_000
 UNFINISHED_REQUESTS: dict[str, tuple[int, Callable[[str], bytes]]] = {
     "http_2_fields": (200, lambda _: create_calls("", 1_900, 0)),
     "http_2_allowed_fields": (1_000, lambda _: create_calls("", 90, 0)),
-    "http_2_bodies": (150, lambda key: create_calls(key, 0, 4)),
+    "http_2_bodies": (150, lambda key: create_calls(key, 0, 7)),
     "http_2_header_block": (
         6_000,
         lambda _: PREFACE + encode_frame(HEADERS, 0, 1, encode_call_headers(repeated_count=240)),
@@ -254,6 +271,11 @@ def test_unfinished_requests_stay_within_the_limit(tenants: Tenants, name: str) 
                 socket.create_connection(split_address(searcher), TIMEOUT_SECONDS)
             )
             try:
-                connection.sendall(content)
+                if content.startswith(PREFACE):
+                    connection.sendall(PREFACE)
+                    # Earlier data would exceed the connection's initial window.
+                    any(kind == WINDOW_UPDATE for kind, _, _ in read_frames(connection))
+                connection.sendall(content.removeprefix(PREFACE))
             except ConnectionError:
                 pass
+        time.sleep(BURST_SECONDS)
