@@ -10,12 +10,12 @@ import os
 import random
 import re
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
 import pytest
-from servers import Server
+from servers import Server, start_dunlin, start_opensearch
 
 SEED = int(os.environ.get("PATTERN_SEED", "1"))
 PATTERN_COUNT = int(os.environ.get("PATTERN_COUNT", "1500"))
@@ -125,6 +125,15 @@ class PatternGenerator:
         self.group_count = 0
         flags = f"(?{self.generate_flags()})" if self.choices.random() < 0.5 else ""
         return flags + self.generate_alternatives(2, True)
+
+
+@pytest.fixture(scope="module")
+def servers(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Server]]:
+    with (
+        start_dunlin(tmp_path_factory.mktemp("dunlin")) as dunlin,
+        start_opensearch() as opensearch,
+    ):
+        yield [dunlin, opensearch]
 
 
 def create_processor(name: str, pattern: str, group_count: int) -> dict[str, Any]:

@@ -1,18 +1,32 @@
 """Compares `_simulate` and bulks with pipelines between Dunlin and OpenSearch. Errors must agree, but not their texts."""
 
 import json
+from collections.abc import Iterator
 from itertools import zip_longest
 from typing import Any
 
 import pytest
-from servers import Server
+from servers import Server, start_dunlin, start_opensearch
 from simulation_cases import (
     INVALID_PROCESSORS,
+    STORED_PIPELINES,
     Case,
     Json,
     generate_control_cases,
     list_cases,
 )
+
+
+@pytest.fixture(scope="module")
+def servers(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Server]]:
+    with (
+        start_dunlin(tmp_path_factory.mktemp("dunlin")) as dunlin,
+        start_opensearch() as opensearch,
+    ):
+        for name, pipeline in STORED_PIPELINES.items():
+            for server in [dunlin, opensearch]:
+                server.fetch_json("PUT", f"/_ingest/pipeline/{name}", pipeline)
+        yield [dunlin, opensearch]
 
 
 def normalize_result(result: Json | None) -> Any:
