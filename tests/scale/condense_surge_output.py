@@ -63,7 +63,7 @@ def read_logs(directory: Path, start_at: float, time_scale: float) -> dict[str, 
                 fields, log_time = record["fields"], datetime.fromisoformat(record["timestamp"]).timestamp()
             except (ValueError, KeyError, TypeError):
                 fields, log_time = {"message": line[:300]}, start_at
-            second = int((log_time - start_at - fields.get("total_ms", 0) / 1e3) / time_scale)
+            second = int((log_time - start_at - float(fields.get("total_ms", 0)) / 1e3) / time_scale)
             if fields.get("message") != "slow search":
                 signature = re.sub(r"\w*\d\w*", "N", f"{fields.get('message')} {fields.get('error', '')}")[
                     :120
