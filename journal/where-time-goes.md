@@ -5,6 +5,99 @@
 **Question, written before the run.** The main job has never run at its full size with a full hour. Which costs of `tenth` grow with the tier, does the tier carry the load at all, and what does a root's wait for its leaves consist of?
 One machine holds neither 7.2 billion lines nor 1,500 busy searchers.
 
+**Answer.** The full size collapsed twice in its preload, so **no search has run at full size**. At 30% of it, 19% of the searches and 30% of the bulks failed, while the searchers' machines were 37% idle.
+A search's slowest leaf computes for 1 ms. The rest is waiting: for bytes, for indexers that are busy sending bytes, and in the roots' gates behind both.
+These machines were worse than those of the run [below](#tenth), and one store's link was congested, so read the shares and the ranking rather than the latencies.
+
+### The full size
+
+0.5.0 with the leaves' phase reports, on 72 stores, 60 indexers and 35 or 36 generators. The preload offers what the cluster takes, about 3.5 times the profile's rate.
+
+| Attempt | What happened | Cause |
+|---|---|---|
+| 1 | After 50 s at 9 M lines/s, commits stopped on every indexer, and had not resumed 70 s later. | All 480 heads, with a median of 73 KB, are under `meta/` and so in one store. Its 2 cores saturated, and repeated uploads kept it so: 4,296 were in progress. Most of its reads were probably the checks of 71 other stores, which one bucket does not need. |
+| 2, with 8 cores for that store | After 16 minutes at 7 M lines/s, with 6.6 of 7.4 billion lines stored, ingest fell below 0.4 M/s. It recovered without load, and collapsed again under it. | Hosts took 40 to 72% of the CPU of 10 of the 132 stores and indexers. The leader removed silent indexers 31 times in 3 minutes. In 5 minutes there were 1,372 takeovers, which loaded 13.5 billion id hashes. |
+
+The preload makes that cascade worse: the 15-minute id window holds the whole hour, and each listing of a log goes to 72 stores. Whether it sustains itself at the real rate on one bucket is not known.
+
+### Two smaller sizes
+
+One run each, side by side on 245 machines, with `tests/scale/run_surge_machine.py` and `summarize_surge.py`. They differed from the profiles in these ways:
+
+- **30% of `curlew`:** 40,000 indexes, 18 indexers, 600,000 lines/s, 2.22 billion preloaded lines, 60 to 452 searchers, 1,200 to 9,000 searches/s, and 24 stores, each with the full prefix limits. New searchers started over 3 s. `tenth` had 152 searchers.
+- Two searchers shared a 3-core machine and its link, and four added ones a 5-core machine. An indexer had 2 of 4 cores, which its tunnel could use too. **From 297 s on it had all 4,** to tell the tiers apart.
+- Bulks were compressed. The preload overran by 6 minutes, and moved 10 and 37 shards or more, whose new owners had not cached their hour.
+- Hosts took 6% of the median machine's CPU, 18% of one in ten, and up to 55%. The links' round trip had a p50 of 2.8 ms and a p99.9 of 45 before the searches. On the plateau its p99 was 152 and 609 ms.
+  At 30%, one store's link was congested from the ramp on: on the plateau, 74% of its probes took over 200 ms.
+- The generators sent 1% of the searches 32 and 52 ms late, and one audit at 30% was ended early. **By the benchmark's rules, neither run's figures count.**
+
+| | Target at `curlew` | `tenth` | 30% | Limit, and how it was counted |
+|---|--:|--:|--:|---|
+| Surge: p50 | 20 ms | 79 ms | **364 ms** | 14 ms: four round trips, and `local`'s 3 ms |
+| Surge: p99 | 250 ms | 5,091 ms | **failed** | 60 ms: with ten calls, one search in 100 meets the idle links' p99.9 |
+| Lowest p50 and p99 of the plateau's 10 s windows | | 29; 565 ms | 57 ms; failed | |
+| Failed searches | 0 | 9,607 of 901,459 | **504,374 of 2,704,069** | At 30%, 197,000 timed out, and the gates of indexes with several shards refused 171,000 |
+| Failed wide searches in the surge | 0 | 70% | **all** | |
+| Failed bulks | 0 | 10,944 (6%) | **247,057 (30%)** | |
+| Searchers' CPU per search on the plateau | | 19.6 ms | 24.0 ms | 5.4 ms, as at `local` |
+| Fills on the plateau | | 1,363 MB/s | 3,845 MB/s | 34 and 101 MB/s: each new line once fresh and once merged |
+| Fills in the whole run | | 649 GB | 2,094 GB | 180 and 540 GB: the hour moves in, out and back |
+| Cores per indexer: before any search; empty caches; plateau | 0.25 more | 0.86; 1.65; 1.40 | 1.02; 1.66; 1.45 | |
+| Peak resident memory: indexer; searcher | 2,048; 3,963 MB | 2,570; 4,419 | 3,281; 5,038 | |
+| Wrong answers and lost lines | 0 | 0 | 0 | 51,574 and 109,356 answers were checked, and the counts of 4,000 and 36,650 services |
+
+### Phases
+
+A searcher has finished a phase once it coordinates no further search of up to 50 indexes that takes over 1 s. At 30%, **fewer than half finished any phase** before the end of the examined period, so there is no half, 90% or last.
+At `tenth` only the change of hot services ended, after 45, 80 and 85 s. The table is of 30%. Sending is part of the kernel's share, and no searcher's disk was over 1% busy.
+
+| Phase | Half, 90% and last; limit (s) | Searchers' machines: user, kernel, idle, stolen (%) | Fills, MB/s | Longest phase of the slow searches of up to 50 indexes |
+|---|---|---|--:|---|
+| Empty caches, 60 searchers | over 180; 46, for two caches at 125 MB/s | 26, 45, 19, 9 | 2,202 | owners' bytes 35%, views 29%, an unanswered leaf 9% |
+| Scale-out, 392 searchers, first minute | over 205; 20, for 181 GB over 72 links | 16, 30, 41, 13 | 7,140 | gates 25%, views 24%, owners' bytes 12%, an unanswered leaf 10% |
+| Plateau | | 31, 25, 37, 7 | 3,845 | gates 31%, views 16%, loads without a source 16%, an unanswered leaf 11% |
+| The hot services change | over 85; about 2 | 35, 28, 30, 7 | 6,497 | gates 22%, views 15%, an unanswered leaf 12%, a core 12% |
+| Scale-in, 60 searchers | over 60; 46 | 33, 32, 29, 7 | 2,072 | gates 23%, views 22%, an unanswered leaf 14% |
+
+"Gates" is a wait for leaves of over twice the slowest call, which may also be several rounds of calls. A load without a source waited for memory to pin its chunks, or was cancelled.
+
+| Mean ms per search; phases overlap | `tenth`, 210 to 265 s | `tenth`, 300 to 355 s, 4-core indexers | 30%, 210 to 265 s |
+|---|--:|--:|--:|
+| Root: views | 425 | 12 | 150 |
+| Root: bytes; of those from peers, owners, the store | 36; 25, 8, 2 | 15; 11, 2, 0.4 | 293; 30, 17, 6 |
+| Root: a core; computing; fetching | 26; 3.1; 19 | 10; 3.7; 7 | 19; 3.2; 43 |
+| Root: leaves | 78 | 48 | 1,178 |
+| **Its slowest leaf** | **60** | **39** | **567** |
+| Failed or cancelled | 25 | 5.8 | 404 |
+| Bytes; of those from peers, owners, the store | 12; 5.8, 2.7, 1.9 | 9.9; 7.2, 1.5, 1.3 | 133; 25, 2.7, 1.5 |
+| In transit, with both event loops | 9.0 | 13.5 | 10 |
+| Before the hedge that was answered | 4.6 | 4.1 | 8.5 |
+| A view; a core; the background pool | 6.3; 3.7; 0.06 | 0.2; 5.1; 0.09 | 7.3; 4.3; 0.09 |
+| Computing | 0.8 | 1.1 | 0.8 |
+
+| CPU profile of the plateau at 30%, % of busy samples | Segment and query code | Copying, TLS, compression, checksums | Other code | Dunlin's system calls and page faults | The tunnel and the rest |
+|---|--:|--:|--:|--:|--:|
+| 21 searchers' machines | 20 | 9 | 24 | 16 | 31 |
+| 3 indexers' machines | 6 | 19 | 22 | 21 | 32 |
+
+No function has over 4%, which is `memmove`'s share.
+
+### Why the last were last, worst first
+
+1. **Fills are 38 to 40 times what new lines need, and never settle.** On the plateau at 30%, searches miss 1,140 MB/s, moved replicas load 863, warming 840, children 501, standbys 301 and new replicas 294. A search brings 266 KB of fills between searchers, and 85 KB of its own calls.
+   The tier holds 829 GB of chunks and 342 GB of derived indexes for an hour of 181 GB, and still reads recent data from the store 4,000 times a second. This traffic also fills the links and the event loops, so it feeds every cause below.
+2. **Searches saturate the indexers, and then wait for them.** An indexer goes from 1.0 to 1.7 of its 2 cores, and from 31 to 93 MB/s, as soon as cold searchers arrive. A tenth of the first minute's bulks failed at both sizes.
+   Views were the longest phase of 56% of the slow searches on `tenth`'s plateau. With 4 cores its indexers used 1.6, and the wait fell from 425 to 12 ms, but it had already fallen to 77 when the hot services changed.
+3. **A hot index is throttled beside an idle tier.** Two indexes had 53% of the slow searches at 30%, and four 73%. Half of a root's wait for leaves is outside its slowest call, and the rest is mostly leaves that never answer or wait for bytes.
+   The gates count loaded bytes as cost, so cause 1 probably closes them. 1,300 searches a second were refused while the median searcher used 45% of its core.
+4. **A wide search needs the views of all shards, and does not get them.** At 30% all failed, after 8 to 10 s in that phase, and the indexers sent 47 MB/s of views of index sets. Once `tenth` answered them, each made **794 calls to 152 searchers** and took 2.2 s.
+   Its slowest call spent 1,049 of 1,676 ms in transit, which includes the root's own delay in polling that many calls. The earlier guess, that they wait for the leaves' background pools, was wrong: that is 0.1 ms per search.
+5. **Control traffic grows faster than the tier.** From `tenth` to 30%, per search, probes rise from 0.4 to 2.0, warming calls from 1.6 to 3.1, view calls from 1.1 to 1.5, and leaf and shard calls from 3.2 to 4.6. Some of that is the overload's doing. The coordinator used 0.16 cores.
+6. **One slow part stops a share of everything.** Shards use all eight data prefixes, so each of 24 stores serves a third of them. At 30%, commits and merges failed on the store, and bulks kept failing with 4-core indexers. At `tenth` none did.
+7. **Slow searchers are a small part.** The tenth of the machines whose hosts took the most CPU coordinated 10% of the slow searches.
+
+Not measured: any search at full size; what a fetch's time consists of; the hop from the receiving searcher to the root; and the phases of a leaf that never answered.
+
 ## `tenth`
 
 **Question, written before the run.** On one machine the plateau of `local` has a p99 of 22 to 43 ms. On separate machines `tenth` has 200 to 330 ms in quiet windows, with a third of its cores busy, and nobody knows why.
@@ -55,4 +148,4 @@ The shares are those of the searcher's own core, in the phase's first minute or 
 5. **Calls are many and large.** A search makes 5.5 leaf calls and 5 others. Leaf and shard calls carry 105 KB per search. The three largest indexes had 23% of the quiet periods' slow searches, nearly all waiting for leaves.
 6. **Slow machines are a small part.** The 15 searchers whose hosts took the most CPU, a tenth of the tier, coordinated 14% of the slow narrow searches.
 
-Not measured: what a leaf's time consists of, since only roots log phases; a CPU profile; and `hot-index`, for which `cost-gates.md` has a table.
+Not measured: what a leaf's time consists of, since only roots logged phases then; a CPU profile; and `hot-index`, for which `cost-gates.md` has a table.
