@@ -21,7 +21,7 @@ use crate::format::head::Head;
 use crate::node::Node;
 
 /// A head that follows a copy without a swap skips this many counts, since the copy of an overwritten head may be late.
-pub(crate) const SKIPPED_SWAP_COUNT: u64 = 1_024;
+const SKIPPED_SWAP_COUNT: u64 = 1_024;
 /// A takeover lists the copies from this many swaps before its head, since the last ones may not have been copied.
 const RECENT_SWAP_COUNT: u64 = 8;
 

@@ -9,14 +9,13 @@
 use std::collections::BTreeSet;
 
 use dunlin_cluster::restart_all_nodes;
-use dunlin_core::{Environment, ErrorKind, Result, ShardId, StreamId, format_error};
+use dunlin_core::{Environment, ErrorKind, NodeId, Result, ShardId, StreamId, format_error};
 use dunlin_log::{fence_stream, is_stream_fenced, list_streams};
 use dunlin_store::layout::{self, RETIREMENT_KEY};
 use dunlin_store::{ReadOptions, Store, StoreGenerations, SwapOutcome};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::format::head::{CONCURRENT_READ_COUNT, Head, has_current_format, read_each_head};
-use crate::head_copy::SKIPPED_SWAP_COUNT;
 use crate::node::Node;
 
 const CONCURRENT_STREAM_COUNT: usize = 16;
@@ -81,14 +80,14 @@ pub async fn retire_store(environment: &Environment, store: &Store) -> Result<()
     }
     // Nodes that start no stream would not read the marker.
     restart_all_nodes(store).await?;
-    let swaps =
-        stream::iter(read_intact_heads(store).await?).map(|head| cancel_pending_swaps(store, head.shard));
+    let swaps = stream::iter(read_intact_heads(store).await?)
+        .map(|head| cancel_pending_swaps(environment, store, head.shard));
     swaps.buffer_unordered(CONCURRENT_READ_COUNT).try_collect().await
 }
 
 /// Changes the ETag of a head that has an owner. Its delayed commit could otherwise reach a store that is not moved, and
 /// reference a bundle that it has uploaded to another after the copy. A head of an earlier format is not upgraded.
-async fn cancel_pending_swaps(store: &Store, shard: ShardId) -> Result<()> {
+async fn cancel_pending_swaps(environment: &Environment, store: &Store, shard: ShardId) -> Result<()> {
     let key = layout::format_head_key(shard);
     let mut current = store.get_object(&key).await?;
     while let Some(stored) = current
@@ -96,7 +95,8 @@ async fn cancel_pending_swaps(store: &Store, shard: ShardId) -> Result<()> {
         && let Ok(mut head) = Head::decode(shard, Some(&stored.bytes))
         && !head.streams.is_empty()
     {
-        head.swap_count += SKIPPED_SWAP_COUNT;
+        // `swap_count` stays, since it tells a restored head from its newer copy.
+        head.writer = NodeId(environment.generate_random_u64());
         current = match store.compare_and_swap(&key, Some(stored.etag), vec![head.encode()?]).await? {
             SwapOutcome::Swapped(_) => None,
             SwapOutcome::Conflict(current) => current,

@@ -37,7 +37,7 @@ pub(crate) struct StreamReference {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Head {
     pub shard: ShardId,
-    /// Raised by every swap. With `writer`, it makes the content of each attempted swap unique.
+    /// Raised by every swap but a retirement's. With `writer`, it makes the content of each attempted swap unique.
     pub swap_count: u64,
     pub writer: NodeId,
     pub epoch: Epoch,

@@ -70,6 +70,20 @@ async fn delayed_commit_does_not_change_a_retired_store() {
     cluster.assert_lines(&index, 3).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn older_head_is_repaired_after_a_retirement() {
+    let (cluster, index) = (Cluster::start(1, 1, IndexerConfig::default()).await, create_index(1, 1));
+    let key = layout::format_head_key(ShardId(1));
+    let older_head = cluster.store.get_object(&key).await.unwrap().unwrap().bytes;
+    cluster.write_documents(&index, &create_lines(0..3)).await;
+    cluster.get_node(0).indexer.drain().await;
+    cluster.store.put_object(&key, vec![older_head]).await.unwrap();
+    retire_store(&cluster.environment, &cluster.store).await.unwrap();
+    activate_store(&cluster.environment, &cluster.store).await.unwrap();
+    cluster.restart_all_nodes().await;
+    cluster.assert_lines(&index, 3).await;
+}
+
 /// Such a copy equals the complete bucket of a cluster that was killed before the last write.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "an acknowledged line is missing")]
