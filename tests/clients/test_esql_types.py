@@ -120,8 +120,8 @@ def run_query(url: str, query: str) -> tuple[list[list[Any]], list[str]]:
                 ('DROP id | WHERE level == "ERROR" | STATS MAX(status) BY level', [[500, "ERROR"]]),
             ]
         ],
-        ("api full", "STATS SUM(status)", [[700.5]]),
-        ("full", "WHERE unlisted::long == 7 | KEEP unlisted", [["7"]]),
+        ("api full", "STATS SUM(status::double)", [[700.5]]),
+        ("full", "WHERE unlisted::long == 7 | STATS MAX(unlisted::long)", [[7]]),
         ("options", "KEEP level, message", [["WARN", "started"]]),
         ("api object", 'WHERE search == "shoes" | STATS COUNT(*)', [[1]]),
         ("api object", 'WHERE search LIKE "s*" OR search > "a" | STATS COUNT(*)', [[1]]),
@@ -147,6 +147,7 @@ def run_query(url: str, query: str) -> tuple[list[list[Any]], list[str]]:
         ("large", "WHERE trace IN (12345678901234567891, 1) | KEEP id", [[0]]),
         ("large", "STATS deviation = ROUND(STD_DEV(offset), 6)", [[0.816497]]),
         ("large", "SORT tie DESC | LIMIT 2 | KEEP id", [[2], [1]]),
+        ("rounded", "WHERE key == 9007199254740993 | STATS COUNT(*)", [[2]]),
         ("rounded", "SORT key DESC | LIMIT 1 | KEEP id", [[2]]),
         ("rounded", "STATS n = COUNT(*) BY key | SORT n DESC | LIMIT 1 | KEEP n", [[2]]),
     ],
@@ -185,10 +186,12 @@ def test_time_comparisons_equal_an_evaluation_of_each_row(url: str, indexes: str
         (
             "flags numbers",
             "KEEP failed",
-            ["field [failed] has 2 values read as null, because its type differs"],
+            ["field [failed] has 2 values read as null, because it has no single type"],
         ),
         ("options", "KEEP level, message", ["field [level] is declared with [normalizer: lowercase]"]),
-        ("api full", "LIMIT 1", ["an index has fields that are not listed"]),
+        ("api full", "STATS SUM(status)", ["field [status] has 1 value "]),
+        ("full", "KEEP unlisted", ["field [unlisted] has 1 value "]),
+        ("api full", "LIMIT 1", ["field [status] has 1 value ", "an index has fields that are not listed"]),
         ("api full", "DROP id | KEEP level", []),
     ],
 )
@@ -201,6 +204,8 @@ def test_warnings(url: str, indexes: str, commands: str, expected: list[str]) ->
 def test_conflict_names_its_indexes(url: str) -> None:
     with pytest.raises(BadRequestError, match=r"boolean. in .typed-flags., .long. in .typed-numbers"):
         Elasticsearch(url).esql.query(query=create_query("api flags numbers", "WHERE failed"))
+    with pytest.raises(BadRequestError, match="too many fields.*unlisted::keyword"):
+        Elasticsearch(url).esql.query(query=create_query("full", "STATS MAX(unlisted)"))
 
 
 def run_command(url: str, *arguments: str) -> subprocess.CompletedProcess[str]:

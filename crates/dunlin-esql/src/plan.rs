@@ -105,13 +105,8 @@ struct Planner<'a> {
 }
 
 impl QueryPlan {
-    /// `fractional_fields` are those of [`Misfits`] of earlier plans.
-    pub fn new(
-        request: &EsqlRequest,
-        indexes: &QuerySchemas,
-        fractional_fields: &BTreeSet<String>,
-    ) -> Result<Self> {
-        let (mut query, schemas) = (bind_query(request, indexes, fractional_fields)?, &indexes.schemas[..]);
+    pub fn new(request: &EsqlRequest, indexes: &QuerySchemas) -> Result<Self> {
+        let (mut query, schemas) = (bind_query(request, indexes)?, &indexes.schemas[..]);
         let bounds_rows = |stage: &Stage| match stage {
             Stage::Limit(_) => Some(true),
             Stage::Expand { .. } => Some(false),
@@ -172,11 +167,7 @@ impl QueryPlan {
         for (column, (_, cells)) in self.columns.iter().zip(&table.columns) {
             if column.data_type == DataType::Mixed {
                 let value_count = cells.iter().map(|cell| cell.get_values().len() as u64).sum();
-                misfits.record_counts(
-                    &column.name,
-                    DataType::Mixed,
-                    MisfitCounts { value_count, fraction_count: 0 },
-                );
+                misfits.record_count(&column.name, DataType::Mixed, value_count);
             }
         }
         let is_limited = self.has_default_limit && table.row_count == DEFAULT_LIMIT as usize;
@@ -453,8 +444,7 @@ mod tests {
         let schemas = [IndexSchema { mapping, kinds: FieldKinds::from_sorted(kinds, false) }];
         let list_columns = |query: &str| {
             let request = crate::parse_request(format!(r#"{{"query": "{query}"}}"#).as_bytes(), 0).unwrap();
-            let columns =
-                QueryPlan::new(&request, &name_schemas(&schemas), &BTreeSet::new()).unwrap().columns;
+            let columns = QueryPlan::new(&request, &name_schemas(&schemas)).unwrap().columns;
             Vec::from_iter(columns.into_iter().map(|column| column.name))
         };
         assert_eq!(list_columns("FROM logs"), ["@timestamp", "level"]);
@@ -468,7 +458,7 @@ mod tests {
 
     fn create_plan(query: &str, schemas: &[IndexSchema]) -> QueryPlan {
         let request = crate::parse_request(format!(r#"{{"query": {query:?}}}"#).as_bytes(), 0).unwrap();
-        QueryPlan::new(&request, &name_schemas(schemas), &BTreeSet::new()).unwrap()
+        QueryPlan::new(&request, &name_schemas(schemas)).unwrap()
     }
 
     fn create_schema(fields: &[(&str, FieldType)], text_paths: &[&str]) -> IndexSchema {
@@ -501,7 +491,7 @@ mod tests {
         let schemas = [create_schema(&[], &["host", "level", "tags"])];
         let count_bound_fields = |query: &str| {
             let request = crate::parse_request(format!(r#"{{"query": "{query}"}}"#).as_bytes(), 0).unwrap();
-            bind_query(&request, &name_schemas(&schemas), &BTreeSet::new()).unwrap().fields.len()
+            bind_query(&request, &name_schemas(&schemas)).unwrap().fields.len()
         };
         assert_eq!(count_bound_fields("FROM logs | MV_EXPAND tags | RENAME tags AS tag | STATS BY tag"), 1);
         assert_eq!(count_bound_fields("FROM logs | RENAME tags AS tag | KEEP t*"), 4);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 
 use dunlin_core::{HashMap, Result, check_step, format_error};
-use dunlin_query::table::{InputField, MisfitCounts, SourceReader, SourceValue, Table};
+use dunlin_query::table::{InputField, SourceReader, SourceValue, Table};
 use dunlin_query::{AggregationResult, HitContent, SearchResponse, SourcePatterns, Value};
 use dunlin_schema::{FieldKinds, IndexSchema};
 
@@ -57,7 +57,7 @@ pub(crate) fn read_table(
     let mut columns = Vec::from_iter(fields.iter().map(|field| (field.slot, Vec::with_capacity(hits.len()))));
     let (mut readers_by_index, mut values_by_path) =
         (HashMap::default(), HashMap::<String, Vec<SourceValue>>::default());
-    let mut misfit_counts = vec![MisfitCounts::default(); fields.len()];
+    let mut misfit_counts = vec![0; fields.len()];
     for hit in hits {
         let (index, row) = response
             .get_row(hit)
@@ -94,13 +94,13 @@ pub(crate) fn read_table(
             })?;
         }
         let outputs = columns.iter_mut().zip(&mut misfit_counts);
-        for ((reader, field), ((_, cells), counts)) in readers.iter().zip(fields).zip(outputs) {
+        for ((reader, field), ((_, cells), misfit_count)) in readers.iter().zip(fields).zip(outputs) {
             cells.push(match reader {
                 Some(reader) => reader.read_cell(
                     &index.name,
                     row.metadata.timestamp,
                     |path| values_by_path.get(path).map_or(&[], Vec::as_slice),
-                    counts,
+                    misfit_count,
                 ),
                 None if field.name == "_id" => {
                     Value::String(row.metadata.id.encode(index.uuid).to_string()).into()
@@ -109,8 +109,8 @@ pub(crate) fn read_table(
             });
         }
     }
-    for (field, counts) in fields.iter().zip(misfit_counts) {
-        misfits.record_counts(&field.name, field.data_type, counts);
+    for (field, misfit_count) in fields.iter().zip(misfit_counts) {
+        misfits.record_count(&field.name, field.data_type, misfit_count);
     }
     Ok(Table { row_count: hits.len(), columns })
 }

@@ -14,30 +14,24 @@ use crate::pushdown::intersect_queries;
 const MAX_WARNING_COUNT: usize = 8;
 const MAX_NAME_CHARACTERS: usize = 100;
 
-/// By the name of a field: the type of its column, and the values that do not fit it.
+/// By the name of a field: the type of its column, and the number of values that do not fit it.
 #[derive(Default)]
-pub struct Misfits(BTreeMap<String, (DataType, MisfitCounts)>);
+pub struct Misfits(BTreeMap<String, (DataType, u64)>);
 
 impl Misfits {
-    /// A search and its fetched rows may count the same values, so the larger counts are kept.
-    pub(crate) fn record_counts(&mut self, name: &str, data_type: DataType, counts: MisfitCounts) {
-        if counts.value_count > 0 {
-            let known = &mut self.0.entry(name.to_owned()).or_insert((data_type, counts)).1;
-            known.value_count = known.value_count.max(counts.value_count);
-            known.fraction_count = known.fraction_count.max(counts.fraction_count);
+    /// A search and its fetched rows may count the same values, so the larger count is kept.
+    pub(crate) fn record_count(&mut self, name: &str, data_type: DataType, value_count: u64) {
+        if value_count > 0 {
+            let known_count = &mut self.0.entry(name.to_owned()).or_insert((data_type, 0)).1;
+            *known_count = value_count.max(*known_count);
         }
     }
 
-    /// The columns of integers that have a fraction, of which the stored kinds did not tell.
-    pub fn list_fractional_fields(&self) -> impl Iterator<Item = &String> {
-        self.0.iter().filter(|(_, (_, counts))| counts.fraction_count > 0).map(|(name, _)| name)
-    }
-
     pub(crate) fn list_warnings(&self) -> impl Iterator<Item = String> {
-        self.0.iter().map(|(name, (data_type, MisfitCounts { value_count, .. }))| {
+        self.0.iter().map(|(name, (data_type, value_count))| {
             let (name, plural) = (truncate_name(name), if *value_count == 1 { "" } else { "s" });
             let cause = match data_type {
-                DataType::Mixed => "its type differs between the indexes".to_owned(),
+                DataType::Mixed => "it has no single type in these indexes".to_owned(),
                 _ => format!("its type is [{}]", data_type.get_name()),
             };
             format!(
@@ -78,16 +72,10 @@ pub struct MisfitSearch {
 impl MisfitSearch {
     /// The rows are those that pass each of `filters` that reads none of `fields`.
     pub(crate) fn new(fields: Vec<InputField>, filters: &[Query]) -> Self {
-        // Each field has two columns: its misfits, and those that are no fractions.
-        let create_inputs =
-            |(index, field): (usize, &InputField)| {
-                let wide_type = if field.data_type.is_number() { DataType::Double } else { field.data_type };
-                [(field.data_type, 2 * index), (wide_type, 2 * index + 1)].map(|(data_type, slot)| {
-                    InputField { data_type, slot, reads_misfits: true, ..field.clone() }
-                })
-            };
-        let inputs = Vec::from_iter(fields.iter().enumerate().flat_map(create_inputs));
-        let should = inputs.iter().step_by(2).map(select_misfits).collect();
+        let create_input =
+            |(slot, field): (Slot, &InputField)| InputField { slot, reads_misfits: true, ..field.clone() };
+        let inputs = Vec::from_iter(fields.iter().enumerate().map(create_input));
+        let should = inputs.iter().map(select_misfits).collect();
         let is_independent = |filter: &&Query| {
             let mut is_independent = true;
             filter.visit_computed_fields(&mut |input| {
@@ -126,13 +114,9 @@ impl MisfitSearch {
         let Some(AggregationResult::Table(table)) = response.result.aggregations.first() else {
             return misfits;
         };
-        for (field, columns) in self.fields.iter().zip(table.columns.as_chunks::<2>().0) {
-            let [value_count, other_count] = columns
-                .each_ref()
-                .map(|(_, cells)| cells.first().and_then(Cell::get_integer).unwrap_or_default() as u64);
-            let counts =
-                MisfitCounts { value_count, fraction_count: value_count.saturating_sub(other_count) };
-            misfits.record_counts(&field.name, field.data_type, counts);
+        for (field, (_, cells)) in self.fields.iter().zip(&table.columns) {
+            let value_count = cells.first().and_then(Cell::get_integer).unwrap_or_default();
+            misfits.record_count(&field.name, field.data_type, value_count as u64);
         }
         misfits
     }

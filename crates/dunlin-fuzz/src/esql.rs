@@ -15,7 +15,7 @@ pub fn check_query(input: &[u8]) {
         FieldKinds::from_sorted([("level", ValueKind::Text.into()), ("n", ValueKind::Integer.into())], false);
     let schemas = [IndexSchema { mapping: Arc::default(), kinds }];
     let schemas = dunlin_esql::QuerySchemas { schemas: schemas.into(), index_names: vec!["logs".to_owned()] };
-    let Some(plan) = accept_client_error(QueryPlan::new(&request, &schemas, &Default::default())) else {
+    let Some(plan) = accept_client_error(QueryPlan::new(&request, &schemas)) else {
         return;
     };
     for search in &plan.searches {

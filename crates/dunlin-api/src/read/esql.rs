@@ -4,7 +4,6 @@
 //! Invariant: a result is used only if the schemas of its own snapshot give the same plan, and an error of planning is
 //! returned only for schemas that this request has read.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -81,14 +80,6 @@ fn depends_on_plan(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::InvalidArgument | ErrorKind::Unsupported | ErrorKind::LimitExceeded)
 }
 
-enum SearchOutcome {
-    Reply(Box<Reply>),
-    /// The response does not determine the result.
-    NeedsNextSearch,
-    /// These columns of integers have fractions, so the query needs a plan that reads them as doubles.
-    HasFractions(Vec<String>),
-}
-
 struct QueryRun<'a> {
     request: &'a Request<'a>,
     query: Arc<EsqlRequest>,
@@ -126,20 +117,14 @@ impl QueryRun<'_> {
         self.request.run_sized_job(byte_count, run_metered_job).await
     }
 
-    async fn create_plan(
-        &self,
-        schemas: &Schemas,
-        fractional_fields: &BTreeSet<String>,
-    ) -> Result<Arc<QueryPlan>> {
-        let (query, schemas, fractional_fields) =
-            (self.query.clone(), schemas.clone(), fractional_fields.clone());
+    async fn create_plan(&self, schemas: &Schemas) -> Result<Arc<QueryPlan>> {
+        let (query, schemas) = (self.query.clone(), schemas.clone());
         let byte_count = if query.has_costly_planning() {
             usize::MAX
         } else {
             self.request.body.len() * QUERY_PARSING_WEIGHT + estimate_schema_bytes(&schemas)
         };
-        self.run_job(byte_count, move || QueryPlan::new(&query, &schemas, &fractional_fields).map(Arc::new))
-            .await
+        self.run_job(byte_count, move || QueryPlan::new(&query, &schemas).map(Arc::new)).await
     }
 
     async fn run_search(
@@ -180,14 +165,14 @@ impl QueryRun<'_> {
         Ok(search.read_misfits(&self.run_search(target, search.request.clone(), HitContent::Metadata).await?))
     }
 
-    /// `response` is that of the search `index` of `plan`.
+    /// `None` if `response`, that of the search `index` of `plan`, does not determine the result.
     async fn create_reply(
         &self,
         plan: Arc<QueryPlan>,
         index: usize,
         response: SearchResponse,
         mut misfits: Misfits,
-    ) -> Result<SearchOutcome> {
+    ) -> Result<Option<Reply>> {
         let byte_count = measure_message(&response.result)?
             + response.rows.iter().map(|row| row.source.len()).sum::<usize>();
         let memory = self.request.reserve_memory(2 * byte_count)?;
@@ -198,21 +183,13 @@ impl QueryRun<'_> {
         };
         let (format, took_milliseconds) = (self.format, self.request.get_elapsed_milliseconds());
         let write_body = move || {
-            let table = plan.searches[index].compute_table(response, &mut misfits)?;
-            let fractional_fields = Vec::from_iter(misfits.list_fractional_fields().cloned());
-            Ok(match table {
-                _ if !fractional_fields.is_empty() => Err(SearchOutcome::HasFractions(fractional_fields)),
-                None => Err(SearchOutcome::NeedsNextSearch),
-                Some(table) => {
-                    let body = dunlin_esql::write_table(&plan, &table, format, took_milliseconds)?;
-                    Ok((body, plan.list_warnings(&table, misfits)))
-                }
-            })
+            let Some(table) = plan.searches[index].compute_table(response, &mut misfits)? else {
+                return Ok(None);
+            };
+            let body = dunlin_esql::write_table(&plan, &table, format, took_milliseconds)?;
+            Ok(Some((body, plan.list_warnings(&table, misfits))))
         };
-        let (body, warnings) = match self.run_job(cost, write_body).await? {
-            Ok(result) => result,
-            Err(outcome) => return Ok(outcome),
-        };
+        let Some((body, warnings)) = self.run_job(cost, write_body).await? else { return Ok(None) };
         let mut reply = match format {
             Format::Json { .. } => Reply::from_json_bytes(body),
             _ => Reply::from_bytes(format.get_content_type(), body),
@@ -221,7 +198,7 @@ impl QueryRun<'_> {
             let text = utf8_percent_encode(&warning, ESCAPED_WARNING_BYTES);
             reply = reply.with_header(http::header::WARNING, format!("299 Dunlin \"{text}\""));
         }
-        Ok(SearchOutcome::Reply(Box::new(reply.with_memory(memory))))
+        Ok(Some(reply.with_memory(memory)))
     }
 
     async fn query_indexes(&self, expression: &str) -> Result<Reply> {
@@ -229,8 +206,7 @@ impl QueryRun<'_> {
         let target = request.create_search_target(expression, request.parameters).await?;
         let key = (request.get_tenant(), expression.to_owned());
         let (mut schemas, mut are_schemas_current) = (cache.get(&key).unwrap_or_default(), false);
-        let mut fractional_fields = BTreeSet::new();
-        let mut plan = self.create_plan(&schemas, &fractional_fields).await;
+        let mut plan = self.create_plan(&schemas).await;
         let (mut index, mut plan_count) = (0, 1);
         while plan_count <= MAX_PLAN_COUNT {
             let search = plan.as_ref().map_err(Error::clone).and_then(|plan| {
@@ -257,25 +233,17 @@ impl QueryRun<'_> {
             if current_schemas != schemas {
                 schemas = current_schemas;
                 cache.insert(key.clone(), schemas.clone());
-                let current_plan = self.create_plan(&schemas, &fractional_fields).await?;
+                let current_plan = self.create_plan(&schemas).await?;
                 if plan.as_ref().ok() != Some(&current_plan) || response.is_err() {
                     (plan, index, plan_count) = (Ok(current_plan), 0, plan_count + 1);
                     continue;
                 }
             }
-            let current_plan = plan.clone()?;
-            if response.is_ok() || index + 1 == current_plan.searches.len() {
-                let response = response?;
-                let misfits = Box::pin(self.count_misfits(&target, &current_plan)).await?;
-                match self.create_reply(current_plan, index, response, misfits).await? {
-                    SearchOutcome::Reply(reply) => return Ok(*reply),
-                    SearchOutcome::NeedsNextSearch => {}
-                    SearchOutcome::HasFractions(names) => {
-                        fractional_fields.extend(names);
-                        plan = Ok(self.create_plan(&schemas, &fractional_fields).await?);
-                        (index, plan_count) = (0, plan_count + 1);
-                        continue;
-                    }
+            let plan = plan.clone()?;
+            if response.is_ok() || index + 1 == plan.searches.len() {
+                let (response, misfits) = (response?, Box::pin(self.count_misfits(&target, &plan)).await?);
+                if let Some(reply) = self.create_reply(plan, index, response, misfits).await? {
+                    return Ok(reply);
                 }
             }
             index += 1;
@@ -299,9 +267,7 @@ pub(crate) async fn serve_query(request: &Request<'_>) -> Result<Reply> {
     if let Some(expression) = run.query.get_index_expression() {
         return run.query_indexes(expression).await;
     }
-    let plan = run.create_plan(&Schemas::default(), &BTreeSet::new()).await?;
-    match run.create_reply(plan, 0, SearchResponse::default(), Misfits::default()).await? {
-        SearchOutcome::Reply(reply) => Ok(*reply),
-        _ => Err(format_error!(Internal, "a ROW query yields no table")),
-    }
+    let plan = run.create_plan(&Schemas::default()).await?;
+    let reply = run.create_reply(plan, 0, SearchResponse::default(), Misfits::default()).await?;
+    reply.ok_or_else(|| format_error!(Internal, "a ROW query yields no table"))
 }

@@ -56,7 +56,7 @@ fn find_column_type(descriptions: &[ColumnDescription]) -> Option<DataType> {
     };
     unify_types(|description| description.is_present)
         .or_else(|| unify_types(|_| true))
-        .or(descriptions.iter().any(|description| description.is_unlisted).then_some(DataType::Keyword))
+        .or(descriptions.iter().any(|description| description.is_unlisted).then_some(DataType::Mixed))
 }
 
 /// Whether the result of `commands` depends on columns that they do not name.
@@ -77,8 +77,7 @@ impl Name {
 
 impl Binder<'_> {
     fn add_stored_field(&mut self, name: &str, data_type: DataType) -> Column {
-        let is_widened = data_type == DataType::Long && self.fractional_fields.contains(name);
-        let (slot, data_type) = (self.allocate_slot(), if is_widened { DataType::Double } else { data_type });
+        let slot = self.allocate_slot();
         self.query.fields.insert(slot, InputField::new(name, data_type, slot));
         Column { is_stored: true, ..Column::new(name, data_type, slot) }
     }
@@ -162,6 +161,9 @@ impl Binder<'_> {
             if let Some(data_type) = description.data_type.filter(|_| description.is_present) {
                 indexes.entry(data_type.get_name()).or_insert(index_name);
             }
+        }
+        if indexes.is_empty() {
+            return Ok("an index has too many fields, or too long names, for each to have a type".to_owned());
         }
         let examples =
             indexes.iter().map(|(type_name, index_name)| format!("[{type_name}] in [{index_name}]"));

@@ -5,8 +5,6 @@ mod functions;
 mod stats;
 mod terms;
 
-use std::collections::BTreeSet;
-
 use dunlin_core::{HashMap, Result, Timestamp, check_step};
 use dunlin_query::table::*;
 use dunlin_query::{MAX_QUERY_AUTOMATON_BYTES, Query};
@@ -41,8 +39,6 @@ struct Binder<'a> {
     index_names: &'a [String],
     now: Timestamp,
     query: BoundQuery,
-    /// Fields that are read as doubles, although their stored kinds have no fractions.
-    fractional_fields: &'a BTreeSet<String>,
     /// A column of `query` hides the stored field of its name.
     scope: StoredScope,
     stored_columns: HashMap<String, Column>,
@@ -63,7 +59,6 @@ struct Binder<'a> {
 pub(crate) fn bind_query(
     request: &EsqlRequest,
     QuerySchemas { schemas, index_names }: &QuerySchemas,
-    fractional_fields: &BTreeSet<String>,
 ) -> Result<BoundQuery> {
     let mut binder = Binder {
         schemas,
@@ -74,7 +69,6 @@ pub(crate) fn bind_query(
             has_pattern_columns: true,
             ..BoundQuery::default()
         },
-        fractional_fields,
         scope: if request.statement.source.is_some() { StoredScope::Unlisted } else { StoredScope::Closed },
         stored_columns: HashMap::default(),
         removed_names: Vec::new(),

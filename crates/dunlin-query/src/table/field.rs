@@ -74,14 +74,6 @@ pub struct SourceValue<'a> {
     pub is_string: bool,
 }
 
-/// The stored values of a field that are null in its column.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct MisfitCounts {
-    pub value_count: u64,
-    /// Those of them that a column of doubles would have.
-    pub fraction_count: u64,
-}
-
 /// Reads a field from fetched documents, with the result that its stored columns give.
 pub struct SourceReader {
     parts: Vec<(Source, Conversion)>,
@@ -106,15 +98,12 @@ impl SourceReader {
         index_name: &str,
         timestamp: Timestamp,
         find_values: impl Fn(&str) -> &'a [SourceValue<'a>],
-        misfits: &mut MisfitCounts,
+        misfit_count: &mut u64,
     ) -> Cell {
         let mut read_value = |stored: Value| {
-            let (is_stored, is_float) = (!stored.is_missing(), matches!(stored, Value::Float(_)));
+            let is_stored = !stored.is_missing();
             let value = self.reader.read_value(stored);
-            if is_stored && value.is_missing() {
-                misfits.value_count += 1;
-                misfits.fraction_count += u64::from(is_float && self.reader.data_type.is_number());
-            }
+            *misfit_count += u64::from(is_stored && value.is_missing());
             value
         };
         if let [(Source::Columns(path), conversion)] = &self.parts[..]

@@ -24,7 +24,7 @@ mod text;
 pub use cell::{Cell, DataType, convert_value, format_value};
 pub use dates::DatePart;
 pub use description::{ColumnDescription, describe_column};
-pub use field::{MisfitCounts, SourceReader, SourceValue};
+pub use field::{SourceReader, SourceValue};
 pub use function::Function;
 pub use numbers::MathFunction;
 pub use pattern::{Pattern, PatternSyntax};
