@@ -29,7 +29,7 @@ Each socket has an account with 8 KiB free. Above that it is charged to its tena
 |---|---|---|
 | A full budget for anonymous sockets | Close the oldest holder | A refusal lets clients without credentials lock out the others. The largest holder is the honest one, if the others hold 9 KiB each. |
 | HTTP/2 bodies | The socket's task copies them out of h2 after each poll, and drops one that does not fit | Charging each call its window allows 700 calls per node. A frame of one byte also keeps a whole read buffer alive. |
-| HTTP/1 read buffers | Reads of 8 KiB, and of 64 KiB for a long body while half of the budget is free | hyper grows a buffer to 400 KB, and keeps it while the connection is idle. |
+| HTTP/1 read buffers | Reads of 8 KiB, and of 64 KiB for a long body while a further half of that budget lasts | hyper grows a buffer to 400 KB, and keeps it while the connection is idle. **Tried first:** charging the tenant, which refused a third of 2,500 bulks of 31 KB. |
 | TLS handshakes | Their real bytes | A fixed 64 KiB would close honest clients in a reconnection storm. |
 | Long header blocks | Count their fields before h2 decodes them | **Tried first:** dropping them after decoding. The peak fell from over 2,048 to 113 MB, but another tenant's search still waited 4.9 s for the decoding. |
 

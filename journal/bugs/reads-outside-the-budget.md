@@ -5,4 +5,5 @@
 - **Cause.** Nothing reserved the sources that updates read, parsed alias filters, the chunks of id directories (64 MiB per search), the body that a running async search keeps,
   or decompressed bodies while they waited for their budget.
 - **Fix.** The first four are reserved. Waiting decompressed bodies may total 100 MiB, and others are refused at once. The two runs then peaked at 827 and 281 MB.
-- **Tests.** The cases `update` and `search_alias` of that test. The other three were not reproduced, and have no test.
+- **A regression,** found by a model's test of this fix: a filter was parsed and charged for each index, so an alias of 2,000 indexes got 400. Equal filters are now parsed once.
+- **Tests.** The cases `update` and `search_alias` of that test, and `test_indexes_share_the_filter_of_their_alias`. The other three were not reproduced, and have no test.

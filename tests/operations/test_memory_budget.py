@@ -209,3 +209,15 @@ def test_large_query_bodies_are_limited_for_each_key(tenants: Tenants) -> None:
     )
     for client in clients:
         client.connection.close()
+
+
+def test_indexes_share_the_filter_of_their_alias(tenants: Tenants) -> None:
+    client, hosts = tenants.create_client(), [f"host{number}" for number in range(2_000)]
+    lines = (
+        format_bulk({"create": {"_index": f"team-{number}"}}, {"host": "host1"}) for number in range(100)
+    )
+    client.fetch_json("POST /_bulk?refresh", "".join(lines))
+    for name, pattern, expected_count in (("all-teams", "*", 100), ("some-teams", "team-1*", 11)):
+        clauses = [{"terms": {"host": hosts}}] + [{"wildcard": {"_index": pattern}}] * (pattern != "*")
+        client.fetch_json(f"PUT /team-*/_alias/{name}", {"filter": {"bool": {"filter": clauses}}})
+        assert client.fetch_json(f"GET /{name}/_count")["count"] == expected_count

@@ -32,8 +32,8 @@ pub struct IndexExpression {
 #[derive(Clone, Debug)]
 pub struct SearchIndex {
     pub metadata: Arc<IndexMetadata>,
-    /// Only rows that match it are searched.
-    pub filter: Option<Query>,
+    /// Only rows that match it are searched. The indexes of one alias share it.
+    pub filter: Option<Arc<Query>>,
 }
 
 #[derive(Clone, Debug)]

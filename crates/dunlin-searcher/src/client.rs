@@ -13,10 +13,10 @@ use dunlin_cluster::{Member, Membership, Role};
 use dunlin_core::limits::{MAX_SEARCH_DURATION, SEARCH_GRACE_PERIOD, VIEW_TIMEOUT};
 use dunlin_core::{
     Environment, ErrorKind, HashMap, HashSet, IndexUuid, MemoryReservation, MonotonicTime, NodeId, Result,
-    ShardId, format_error, measure_allocation,
+    ShardId, format_error,
 };
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
-use dunlin_query::{AliasedIndexes, Query, SearchRequest};
+use dunlin_query::{AliasedIndexes, SearchRequest};
 use dunlin_views::{Resolved, StaleIndex};
 use futures::FutureExt;
 use futures::future::join_all;
@@ -25,7 +25,7 @@ use self::wide_admission::{MIN_WIDE_INDEX_COUNT, WideAdmission};
 use crate::config::RECENT_SPAN;
 use crate::departures::DepartureTracker;
 use crate::fetch::FETCH_GRACE_PERIOD;
-use crate::filters::{add_filter, combine_filters, match_any};
+use crate::filters::{add_filter, combine_filters, create_charged_filter, match_any, replace_index_clauses};
 use crate::holder_lookup::MAX_SUCCESSOR_COUNT;
 use crate::messages::{
     ChangePointInTimeRequest, OpenPointInTimeRequest, OpenPointInTimeResponse, RootRequest, RootResponse,
@@ -46,8 +46,6 @@ use crate::{
 
 /// Each resolution after the first follows a concurrent change of an index.
 const MAX_RESOLUTION_COUNT: usize = 16;
-/// An alias's parsed filter is copied into the combined filter, and from there into the search.
-const FILTER_COPY_COUNT: usize = 3;
 /// A search that calls this many shards is wide. Its root caches nothing, and a second root would repeat every call. So
 /// the searcher that receives it is its root, unless that is much busier than a replica.
 const MIN_WIDE_SHARD_COUNT: usize = 4;
@@ -278,8 +276,10 @@ impl SearchClient {
         let mut previous_resolutions = Default::default();
         for _ in 0..MAX_RESOLUTION_COUNT {
             let (mut indexes, memory) = self.resolve_expression(expression).await?;
+            let mut addresses = HashSet::default();
             let filters = indexes.iter().flat_map(|index| &index.filter);
-            let filter_clauses = filters.flat_map(Query::list_index_clauses).collect();
+            let filters = filters.filter(|filter| addresses.insert(Arc::as_ptr(filter).addr()));
+            let filter_clauses = filters.flat_map(|filter| filter.list_index_clauses()).collect();
             let resolutions = (
                 self.resolve_index_clauses(index_clauses, scope.as_deref(), *tenant).await?,
                 // A filter has one meaning for every caller.
@@ -287,10 +287,8 @@ impl SearchClient {
             );
             if resolutions == previous_resolutions {
                 let (aliased_indexes, filter_indexes) = resolutions;
-                for SearchIndex { metadata, filter } in &mut indexes {
-                    if let Some(filter) = filter {
-                        filter.replace_index_clauses(&metadata.name, &filter_indexes);
-                    }
+                if !filter_indexes.is_empty() {
+                    replace_index_clauses(&mut indexes, &filter_indexes, &memory)?;
                 }
                 return Ok(ResolvedTarget { indexes, aliased_indexes, _filter_memory: Some(memory) });
             }
@@ -307,26 +305,26 @@ impl SearchClient {
         expression: &IndexExpression,
     ) -> Result<(Vec<SearchIndex>, MemoryReservation)> {
         let IndexExpression { text, options, scope, tenant, parse_alias_filter, .. } = expression;
-        let create_index = |ResolvedIndex { metadata, alias_filters }: &ResolvedIndex| {
-            let parse_filter =
-                |filter: &bytes::Bytes| parse_alias_filter(filter, self.peers.environment.get_wall_time());
-            let filters = alias_filters.iter().map(parse_filter).collect::<Result<Vec<_>>>()?;
-            Ok(SearchIndex {
-                metadata: metadata.clone(),
-                filter: (!filters.is_empty()).then(|| match_any(filters)),
-            })
-        };
         let catalog = self.catalog.with_scope(scope.clone()).with_tenant(*tenant);
         let resolved_indexes = catalog.resolve_expression(text, *options).await?;
-        let memory = self.peers.environment.get_memory_budget().create_reservation(*tenant);
-        let create_charged_index = |index: &ResolvedIndex| {
-            let (result, parsed_bytes) = measure_allocation(|| create_index(index));
-            if parsed_bytes > 0 {
-                memory.grow_by(FILTER_COPY_COUNT * parsed_bytes as usize)?;
+        let environment = &self.peers.environment;
+        let (memory, mut filters) =
+            (environment.get_memory_budget().create_reservation(*tenant), HashMap::default());
+        let mut indexes = Vec::with_capacity(resolved_indexes.len());
+        for ResolvedIndex { metadata, alias_filters } in resolved_indexes.iter() {
+            let parse_filters = || {
+                let parse_filter =
+                    |text: &bytes::Bytes| parse_alias_filter(text, environment.get_wall_time());
+                alias_filters.iter().map(parse_filter).collect::<Result<_>>().map(match_any)
+            };
+            if !alias_filters.is_empty() && !filters.contains_key(alias_filters) {
+                filters.insert(alias_filters, create_charged_filter(&memory, parse_filters)?);
             }
-            result
-        };
-        let indexes = resolved_indexes.iter().map(create_charged_index).collect::<Result<_>>()?;
+            indexes.push(SearchIndex {
+                metadata: metadata.clone(),
+                filter: filters.get(alias_filters).cloned(),
+            });
+        }
         Ok((indexes, memory))
     }
 

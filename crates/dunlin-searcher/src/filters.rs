@@ -3,30 +3,68 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use dunlin_core::{MemoryReservation, Result, measure_allocation};
 use dunlin_protocol::IndexMetadata;
-use dunlin_query::{BoolQuery, FieldPattern, FieldQuery, Literal, Predicate, Query, SearchRequest};
+use dunlin_query::{
+    AliasedIndexes, BoolQuery, FieldPattern, FieldQuery, Literal, Predicate, Query, SearchRequest,
+};
 use dunlin_schema::FieldKinds;
 
 use crate::SearchIndex;
 
+/// An alias's parsed filter is copied into the combined filter, and from there into the search.
+const FILTER_COPY_COUNT: usize = 3;
+
+/// Grows `memory` by what the result of `create_filter` and its copies hold.
+pub(crate) fn create_charged_filter(
+    memory: &MemoryReservation,
+    create_filter: impl FnOnce() -> Result<Query>,
+) -> Result<Arc<Query>> {
+    let (filter, byte_count) = measure_allocation(create_filter);
+    memory.grow_by(FILTER_COPY_COUNT * byte_count.max(0) as usize)?;
+    filter.map(Arc::new)
+}
+
+/// Evaluates the `_index` clauses of each filter for its index. Equal results are shared.
+pub(crate) fn replace_index_clauses(
+    indexes: &mut [SearchIndex],
+    aliased_indexes: &AliasedIndexes,
+    memory: &MemoryReservation,
+) -> Result<()> {
+    let mut results = Vec::<Arc<Query>>::new();
+    for SearchIndex { metadata, filter } in indexes {
+        let Some(filter) = filter else { continue };
+        let mut result = Query::clone(filter);
+        result.replace_index_clauses(&metadata.name, aliased_indexes);
+        *filter = match results.iter().find(|known| ***known == result) {
+            Some(known) => known.clone(),
+            None => results.push_mut(create_charged_filter(memory, || Ok(result.clone()))?).clone(),
+        };
+    }
+    Ok(())
+}
+
 /// One filter that applies each index's own to its rows. `None` if no index has any.
 pub(crate) fn combine_filters(indexes: &[SearchIndex]) -> Option<Query> {
-    let first_filter = &indexes.first()?.filter;
-    if indexes.iter().all(|index| index.filter == *first_filter) {
-        return first_filter.clone();
+    let first_filter = indexes.first()?.filter.as_deref();
+    let is_equal = |left: Option<&Query>, right: Option<&Query>| {
+        left.map(std::ptr::from_ref) == right.map(std::ptr::from_ref) || left == right
+    };
+    if indexes.iter().all(|index| is_equal(index.filter.as_deref(), first_filter)) {
+        return first_filter.cloned();
     }
-    let mut groups = Vec::<(&Option<Query>, Vec<Literal>)>::new();
+    let mut groups = Vec::<(Option<&Query>, Vec<Literal>)>::new();
     for index in indexes {
         let name = Literal::from_text(&index.metadata.name);
-        match groups.iter_mut().find(|(filter, _)| **filter == index.filter) {
+        match groups.iter_mut().find(|(filter, _)| is_equal(*filter, index.filter.as_deref())) {
             Some((_, names)) => names.push(name),
-            None => groups.push((&index.filter, vec![name])),
+            None => groups.push((index.filter.as_deref(), vec![name])),
         }
     }
-    let create_clause = |(filter, names): (&Option<Query>, _)| {
+    let create_clause = |(filter, names): (Option<&Query>, _)| {
         let is_in_group = create_field_query("_index", Predicate::Terms(names));
         Query::Bool(BoolQuery {
-            filter: [is_in_group].into_iter().chain(filter.clone()).collect(),
+            filter: [is_in_group].into_iter().chain(filter.cloned()).collect(),
             ..BoolQuery::default()
         })
     };

@@ -228,13 +228,13 @@ impl BodyReader {
         body: &mut RequestBody<'a>,
         byte_count: usize,
     ) -> Result<()> {
-        // The gate has admitted a long body, which must not be refused for the bodies that wait behind it.
-        if body.gate_permit.is_none() {
-            body.charge.grow_to(byte_count.min(UNBUDGETED_BYTES))?;
-        }
+        // The gate has admitted a long body. A short one that its connection cannot hold waits for the budgets too.
+        let is_held =
+            body.gate_permit.is_some() || body.charge.grow_to(byte_count.min(UNBUDGETED_BYTES)).is_ok();
+        let unbudgeted_bytes = if is_held { UNBUDGETED_BYTES } else { 0 };
         let budgets = [key_budget.map(|budget| &budget.bytes), Some(&self.budget)];
         for ((budget, held), owner) in budgets.into_iter().zip(&mut body.permits).zip(["API key", "node"]) {
-            let held_count = UNBUDGETED_BYTES + held.as_ref().map_or(0, SemaphorePermit::num_permits);
+            let held_count = unbudgeted_bytes + held.as_ref().map_or(0, SemaphorePermit::num_permits);
             let Some(budget) = budget.filter(|_| byte_count > held_count) else { continue };
             let acquire = budget.acquire_many((byte_count - held_count) as u32);
             let (start_time, timeout) =

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use dunlin_core::{MemoryBudget, MemoryReservation, Result, format_error};
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The limit of connections bounds the total. An ordinary request needs no more, and so takes no shared lock.
 pub(super) const FREE_BYTES: usize = 8 << 10;
@@ -32,6 +33,7 @@ struct AnonymousHolders {
 pub(super) struct ConnectionBudget {
     tenants: Arc<MemoryBudget>,
     anonymous_holders: Mutex<AnonymousHolders>,
+    spare_bytes: Arc<Semaphore>,
 }
 
 enum Holder {
@@ -61,7 +63,11 @@ pub(super) struct Charge {
 impl ConnectionBudget {
     pub fn new(node_budget_bytes: usize) -> Arc<Self> {
         let capacity = MIN_TENANT_CAPACITY_BYTES.max(node_budget_bytes / TENANT_CAPACITY_DIVISOR);
-        Arc::new(Self { tenants: MemoryBudget::new(capacity), anonymous_holders: Mutex::default() })
+        Arc::new(Self {
+            tenants: MemoryBudget::new(capacity),
+            anonymous_holders: Mutex::default(),
+            spare_bytes: Arc::new(Semaphore::new(capacity / 2)),
+        })
     }
 
     /// `abort_handle` closes the connection.
@@ -128,12 +134,10 @@ impl Charge {
         self.update_size(byte_count.max(self.byte_count), true)
     }
 
-    /// For a buffer that only saves CPU time. Such buffers leave half of the budget. Returns whether it may be allocated.
-    pub fn grow_if_spare(&mut self, byte_count: usize) -> bool {
-        let tenants = &self.account.budget.tenants;
-        tenants.get_reserved_bytes() < tenants.get_capacity() / 2
-            && !self.account.is_anonymous()
-            && self.grow_to(byte_count).is_ok()
+    /// For a buffer that only saves CPU time. Such buffers have a budget of their own, so they cause no refusal.
+    pub fn acquire_spare_bytes(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
+        let spare_bytes = (!self.account.is_anonymous()).then(|| self.account.budget.spare_bytes.clone())?;
+        spare_bytes.try_acquire_many_owned(byte_count as u32).ok()
     }
 
     pub fn force_resize(&mut self, byte_count: usize) {
@@ -208,6 +212,9 @@ mod tests {
             let charge = open_connection(&budget, mib);
             charge.account.assign_tenant(tenant).ok().map(|()| charge)
         };
+        let reader = open_for_tenant(1, 0).unwrap();
+        let spare_permits = Vec::from_iter(std::iter::from_fn(|| reader.acquire_spare_bytes(1 << 20)));
+        assert_eq!(spare_permits.len(), 16);
         let mut charges = Vec::from_iter(std::iter::from_fn(|| open_for_tenant(1, 4)));
         assert_eq!(charges.len(), 6);
         assert!(charges[0].grow_to(5 << 20).is_err());

@@ -10,6 +10,7 @@ use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::connection_memory::{Charge, FREE_BYTES};
 
@@ -30,6 +31,7 @@ struct MeterState {
     /// For the largest buffer so far.
     charge: Charge,
     max_read_bytes: usize,
+    large_read_permit: Option<OwnedSemaphorePermit>,
     /// Read since the phase began.
     unconsumed_bytes: usize,
     phase: ReadPhase,
@@ -43,6 +45,7 @@ impl ReadMeter {
         Self(Mutex::new(MeterState {
             charge,
             max_read_bytes,
+            large_read_permit: None,
             unconsumed_bytes: 0,
             phase: ReadPhase::Handshake,
         }))
@@ -62,8 +65,10 @@ impl ReadMeter {
     /// Has no effect unless the connection's budget has memory to spare.
     pub fn allow_large_reads(&self) {
         let mut state = self.0.lock();
-        if state.max_read_bytes < LARGE_READ_BYTES && state.charge.grow_if_spare(2 * LARGE_READ_BYTES) {
-            state.max_read_bytes = LARGE_READ_BYTES;
+        if state.large_read_permit.is_none()
+            && let Some(permit) = state.charge.acquire_spare_bytes(2 * LARGE_READ_BYTES)
+        {
+            (state.max_read_bytes, state.large_read_permit) = (LARGE_READ_BYTES, Some(permit));
         }
     }
 }

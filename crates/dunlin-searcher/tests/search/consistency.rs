@@ -68,7 +68,7 @@ async fn applies_each_filter_to_its_own_index() {
     cluster.add_segment(&filtered, 1, 70, Residence::Fresh).await;
     let mut call = create_call(&[&plain, &filtered]);
     let SearchTarget::Indexes(indexes) = &mut call.target else { unreachable!() };
-    indexes[1].filter = Some(create_term_query("level", "info"));
+    indexes[1].filter = Some(create_term_query("level", "info").into());
     assert_eq!(read_answer(&cluster.client.search(call).await.unwrap()), cluster.compute_answer(&[&plain]));
 }
 

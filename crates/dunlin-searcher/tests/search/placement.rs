@@ -76,7 +76,8 @@ async fn each_shard_of_an_index_is_searched_on_a_view_of_its_replica() {
     let lower = Some(RangeBound { value, is_inclusive: true, is_normalized: false });
     let range =
         Query::from_predicate(dunlin_schema::TIMESTAMP_FIELD, Predicate::Range { lower, upper: None });
-    call.target = SearchTarget::Indexes(vec![SearchIndex { metadata: index.clone(), filter: Some(range) }]);
+    call.target =
+        SearchTarget::Indexes(vec![SearchIndex { metadata: index.clone(), filter: Some(range.into()) }]);
     let answer = read_answer(&cluster.client.search(call).await.unwrap());
     assert_eq!(cluster.list_statuses(|status| status.executed_segment_count), [1; 4]);
     let shard_counts: Vec<_> =

@@ -259,7 +259,7 @@ impl Fixture {
         call.request.aggregations = create_aggregations([0, 1, 1, 2, 3][self.draw_number(5)]);
         call.request.size = [0, 5][self.draw_number(2)];
         if let (SearchTarget::Indexes(targets), 0) = (&mut call.target, self.draw_number(6)) {
-            targets[0].filter = Some(self.draw_query(1));
+            targets[0].filter = Some(self.draw_query(1).into());
         }
         call
     }
