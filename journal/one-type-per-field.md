@@ -40,7 +40,8 @@ This was derived, not observed.
 | A budget per shard | Not built. After a scale-in one node has any number of shards. |
 | **4 KiB per index, and beyond that a key's share of a budget per node** | Chosen. An ordinary index depends on no other. |
 
-Equal tables count once. Any change unshares one, also a new JSON type, so past twice its share a key's shared table shrinks to 4 KiB when it changes.
+Equal lists of paths count once, and each index pays for its own kinds. At first whole tables were shared, and one that changed past twice its key's share shrank to 4 KiB,
+since even a new JSON type copied it. A tester lost decided types that way. Now only a removal copies shared paths without adding one, and past that point it is postponed.
 A takeover drops no kind, so the tables of several failed nodes can exceed the budget. A searcher still holds the tables of all indexers that a wildcard reaches.
 
 The tables of 0.5.0 name no key. If a shard has over 32 MiB, a takeover finds the largest size at which all fit, and shortens only larger ones.
@@ -77,5 +78,5 @@ In the same setting, the first search after a new field's `refresh=true` had a m
 
 - Footers have no value counts, so they alone cannot rank paths or kinds.
 - The first repair kept every kind on which the shards agreed. Its fixture then showed 1,000 words that 0.5.0 had hidden behind 10 newer numbers. Rows from before and after
-  that upgrade cannot be told apart after a merge, so a sampled kind other than text is chosen again from all rows.
+  that upgrade cannot be told apart after a merge, so a sampled kind other than text is chosen again from all rows. Quoted numbers are text too, which that version missed.
 - A path that an answer had recorded from a buffered row was never erased if the row was deleted before its build. A new test of erasure found it.

@@ -189,6 +189,20 @@ def test_upgrade_types_each_field_by_all_segments_and_shards(version: int, tmp_p
             cluster.stop_nodes(nodes, signal.SIGKILL)
 
 
+@pytest.mark.parametrize(("version", "name"), [(6, "code"), (7, "version")])
+def test_upgrade_samples_the_log_and_keeps_quoted_numbers_as_text(
+    version: int, name: str, tmp_path: Path
+) -> None:
+    """0.4.0 was killed with these in its log. `code` has 1 and then words, and `version` has "1.1" and "1.10".
+    Version 7 is what 0.5.0 made of a committed copy, with one more `version` of 2."""
+    objects, _ = read_fixture(FIXTURE_DIRECTORY / f"cases/text-fields-v{version}.zip")
+    with Cluster(tmp_path) as cluster:
+        upload_objects(cluster.start_blob_service(), objects)
+        client = cluster.create_client(cluster.start_nodes("coordinator", "indexer", "searcher")[2])
+        client.wait_for_success("GET /logs/_count")
+        assert fetch_types(client, "logs", name) == {name: ["text"]}
+
+
 def test_upgrade_samples_an_object_once_it_is_restored(tmp_path: Path) -> None:
     objects, _ = read_fixture(FIXTURE_DIRECTORY / "cases/sampled-fields-v6.zip")
     missing_objects = {DAMAGED_KEY: objects.pop(DAMAGED_KEY)}

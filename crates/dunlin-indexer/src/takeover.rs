@@ -402,8 +402,13 @@ impl Takeover {
         })??;
         approve_stream(&node, self.log.get_stream_id()).await?;
         let swap_time = node.get_time();
-        let mut head =
-            Head { swap_count: head.swap_count + 1, writer: node.membership.get_node_id(), epoch, ..head };
+        let mut head = Head {
+            swap_count: head.swap_count + 1,
+            writer: node.membership.get_node_id(),
+            epoch,
+            predates_first_values: false,
+            ..head
+        };
         head.ownership_lease = head.ownership_lease.max(OWNERSHIP_LEASE);
         head.streams.push(StreamReference {
             stream: self.log.get_stream_id(),
@@ -493,6 +498,9 @@ fn restore_state(
         let uncommitted =
             UncommittedRecord::new(&record, None, reservation, 0, node.environment.get_memory_budget());
         state.apply_record(record, &payload, record_epoch, uncommitted, now);
+    }
+    if head.predates_first_values {
+        state.request_all_samples();
     }
     state.advance_views(state.applied_sequence, now, Vec::new());
     Ok(state)

@@ -18,6 +18,7 @@ pub const MAX_STORED_PATH_COUNT: usize = 4_096;
 pub const MAX_STORED_PATH_BYTES: usize = 255;
 
 static SHARED_TABLES: LazyLock<Interner<FieldKinds>> = LazyLock::new(Interner::default);
+static SHARED_PATHS: LazyLock<Interner<PathList>> = LazyLock::new(Interner::default);
 static EMPTY_TABLE: LazyLock<Arc<FieldKinds>> = LazyLock::new(|| FieldKinds::from_sorted([], false));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,26 +77,33 @@ impl From<ValueKind> for PathKind {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Entry {
-    /// In `FieldKinds::paths`.
-    path_start: u32,
-    path_length: u16,
-    kind: PathKind,
-}
-
 /// What `path` adds to [`FieldKinds::count_path_bytes`].
 pub(crate) fn count_entry_bytes(path: &str) -> usize {
-    size_of::<Entry>() + path.len()
+    size_of::<u32>() + size_of::<PathKind>() + path.len()
+}
+
+/// Interned apart from the kinds, so that a change of those copies no path.
+#[derive(PartialEq, Eq)]
+struct PathList {
+    version: u64,
+    /// Concatenated in ascending order.
+    text: Box<str>,
+    /// The offset of each path in `text`, and then its length.
+    offsets: Box<[u32]>,
+}
+
+impl Hash for PathList {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.version.hash(hasher);
+    }
 }
 
 #[derive(PartialEq, Eq)]
 pub struct FieldKinds {
     version: u64,
-    /// Concatenated.
-    paths: Box<str>,
-    /// Ascending by path.
-    entries: Box<[Entry]>,
+    paths: Arc<PathList>,
+    /// Parallel to `paths`.
+    kinds: Box<[PathKind]>,
     unlisted_paths: UnlistedPaths,
     has_provisional_paths: bool,
 }
@@ -126,23 +134,22 @@ impl FieldKinds {
         unlisted_paths: impl Into<UnlistedPaths>,
     ) -> Arc<Self> {
         let unlisted_paths = unlisted_paths.into();
-        let (mut paths, mut hasher) = (String::new(), Xxh3Default::new());
+        let (mut text, mut offsets, mut hasher) = (String::new(), vec![0], Xxh3Default::new());
         let append_path = |(path, kind): (&str, PathKind)| {
-            (path, kind.first as u8, kind.json_types, kind.is_provisional, kind.is_unused).hash(&mut hasher);
-            let entry = Entry { path_start: paths.len() as u32, path_length: path.len() as u16, kind };
-            paths.push_str(path);
-            entry
+            path.hash(&mut hasher);
+            text.push_str(path);
+            offsets.push(text.len() as u32);
+            kind
         };
-        let entries: Box<[Entry]> = kinds.into_iter().map(append_path).collect();
+        let kinds: Box<[PathKind]> = kinds.into_iter().map(append_path).collect();
+        let paths = PathList { version: hasher.digest(), text: text.into(), offsets: offsets.into() };
+        for kind in &kinds {
+            (kind.first as u8, kind.json_types, kind.is_provisional, kind.is_unused).hash(&mut hasher);
+        }
         (unlisted_paths as u8).hash(&mut hasher);
-        let has_provisional_paths = entries.iter().any(|entry| entry.kind.is_provisional);
-        let table = Self {
-            version: hasher.digest(),
-            paths: paths.into(),
-            entries,
-            unlisted_paths,
-            has_provisional_paths,
-        };
+        let has_provisional_paths = kinds.iter().any(|kind| kind.is_provisional);
+        let paths = SHARED_PATHS.intern_value(Arc::new(paths));
+        let table = Self { version: hasher.digest(), paths, kinds, unlisted_paths, has_provisional_paths };
         SHARED_TABLES.intern_value(Arc::new(table))
     }
 
@@ -169,43 +176,59 @@ impl FieldKinds {
         self.has_provisional_paths
     }
 
-    pub fn count_paths(&self) -> usize {
-        self.entries.len()
+    /// Tables with the same result share the memory of their paths.
+    pub fn get_path_version(&self) -> u64 {
+        self.paths.version
     }
 
-    fn get_path(&self, entry: &Entry) -> &str {
-        &self.paths[entry.path_start as usize..][..entry.path_length.into()]
+    pub fn count_paths(&self) -> usize {
+        self.kinds.len()
+    }
+
+    #[inline]
+    fn get_path(&self, position: usize) -> &str {
+        let PathList { text, offsets, .. } = &*self.paths;
+        &text[offsets[position] as usize..offsets[position + 1] as usize]
     }
 
     pub fn find_kind(&self, path: &str) -> Option<PathKind> {
-        let position = self.entries.binary_search_by(|entry| self.get_path(entry).cmp(path)).ok()?;
-        Some(self.entries[position].kind)
+        let mut position = self.kinds.len();
+        self.seek_kind(path.as_bytes(), &mut position)
     }
 
     /// [`Self::find_kind`] for ascending paths, of which most are in the table. `position` starts at 0.
     #[inline]
     pub fn seek_kind(&self, path: &[u8], position: &mut usize) -> Option<PathKind> {
-        let has_path = |entry: &&Entry| self.get_path(entry).as_bytes() == path;
-        let entry = self.entries.get(*position).filter(has_path).or_else(|| {
-            *position = self.entries.partition_point(|entry| self.get_path(entry).as_bytes() < path);
-            self.entries.get(*position).filter(has_path)
-        })?;
+        let has_path =
+            |position: usize| position < self.kinds.len() && self.get_path(position).as_bytes() == path;
+        if !has_path(*position) {
+            let (mut start, mut end) = (0, self.kinds.len());
+            while start < end {
+                let middle = start.midpoint(end);
+                (start, end) =
+                    if self.get_path(middle).as_bytes() < path { (middle + 1, end) } else { (start, middle) };
+            }
+            *position = start;
+            if !has_path(start) {
+                return None;
+            }
+        }
         *position += 1;
-        Some(entry.kind)
+        Some(self.kinds[*position - 1])
     }
 
     /// Ascending by path.
     pub fn list_paths(&self) -> impl ExactSizeIterator<Item = (&str, PathKind)> + Clone {
-        self.entries.iter().map(|entry| (self.get_path(entry), entry.kind))
+        self.kinds.iter().enumerate().map(|(position, kind)| (self.get_path(position), *kind))
     }
 
     /// The memory of the paths and their kinds.
     pub fn count_path_bytes(&self) -> usize {
-        self.paths.len() + size_of_val(&*self.entries)
+        self.paths.text.len() + self.kinds.len() * count_entry_bytes("")
     }
 
     pub fn estimate_memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.count_path_bytes()
+        size_of::<Self>() + size_of::<PathList>() + self.count_path_bytes()
     }
 }
 

@@ -52,12 +52,16 @@ impl FirstValue {
             (Evidence::Sample(counts), Evidence::Sample(other_counts)) => {
                 let mut total = KindCounts::clone(counts);
                 total.add_counts(other_counts);
-                let is_unanimous = self.kind.first == other.kind.first;
-                let first = total.choose_kind().filter(|_| !is_unanimous || self.is_placeholder());
-                (
-                    first.unwrap_or(self.kind.combine_with_later(other.kind).first),
-                    Evidence::Sample(total.into()),
-                )
+                use ValueKind::{Placeholder, QuotedFloat, QuotedInteger, Text};
+                // Shards that agree on the type keep it, since views may have had it.
+                let first = match (self.kind.first, other.kind.first) {
+                    (Placeholder, first) | (first, Placeholder) => first,
+                    (first, other_first) if first == other_first => first,
+                    (Text, QuotedFloat | QuotedInteger) | (QuotedFloat | QuotedInteger, Text) => Text,
+                    (QuotedFloat, QuotedInteger) | (QuotedInteger, QuotedFloat) => QuotedFloat,
+                    (first, _) => total.choose_kind().unwrap_or(first),
+                };
+                (first, Evidence::Sample(total.into()))
             }
             _ => {
                 // Two decisions differ only after concurrent rounds on clocks that disagree. Every shard then takes the same.

@@ -63,6 +63,9 @@ pub(crate) struct Head {
     /// The last epoch with a head before version 4, or 0. Its owners returned the newest of an id's rows.
     #[serde(skip)]
     pub pre_upgrade_epoch: Epoch,
+    /// It was read in a version before 7, so no index of its log has first values either.
+    #[serde(skip)]
+    pub predates_first_values: bool,
 }
 
 impl Head {
@@ -86,6 +89,7 @@ impl Head {
             }
             Err(error) => decode_earlier_head(bytes).ok_or_else(|| error.add_context(&key))?,
         };
+        head.predates_first_values = matches!(bytes, [_, _, _, _, 0..7, 0, ..]);
         if head.shard != shard {
             return Err(format_error!(Corrupt, "{key} holds the head of shard {}", head.shard));
         }

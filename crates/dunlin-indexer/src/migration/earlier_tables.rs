@@ -72,7 +72,7 @@ impl EarlierTableSizes {
     pub(crate) fn add_value(&mut self, value: &Value) {
         if let Value::FirstValues(StoredFirstValues { values, tenant: None, .. }) = value
             && let Some(byte_count) = values.get_kinds().count_path_bytes().checked_sub(UNCHARGED_BYTES)
-            && self.bytes_by_version.insert(values.get_kinds().get_version(), byte_count).is_none()
+            && self.bytes_by_version.insert(values.get_kinds().get_path_version(), byte_count).is_none()
         {
             self.total_bytes += byte_count;
         }

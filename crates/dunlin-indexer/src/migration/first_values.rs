@@ -32,7 +32,11 @@ pub(crate) enum Seeding {
 
 impl Shard {
     /// Brings the index to [`Seeding::Complete`], or tries its unread segments again.
-    async fn seed_index(&self, uuid: IndexUuid) -> Result<()> {
+    async fn seed_index(self: &Arc<Self>, uuid: IndexUuid) -> Result<()> {
+        if self.state.lock().indexes.get(&uuid).is_some_and(|index| index.table.seeding == Seeding::Pending) {
+            // The sample must include the rows of the earlier release's log. After an error it has the stored ones.
+            let _ = self.refresh_for_request(vec![uuid]).await;
+        }
         let (seeding, ids) = {
             let _guard = self.lock_index(uuid).await;
             let mut state = self.lock_served_state()?;
@@ -68,7 +72,7 @@ impl Shard {
     }
 
     async fn seed_queued_indexes(
-        &self,
+        self: &Arc<Self>,
         get_queue: fn(&mut ShardState) -> &mut IndexQueue,
         concurrency: usize,
     ) {
@@ -77,7 +81,7 @@ impl Shard {
         uuids.for_each_concurrent(concurrency, |uuid| async move { _ = self.seed_index(uuid).await }).await
     }
 
-    async fn retry_damaged_samples(&self) {
+    async fn retry_damaged_samples(self: &Arc<Self>) {
         loop {
             let uuid = self.take_queued_index(|state| &mut state.table_work.damaged_samples).await;
             let count_unread_segments =

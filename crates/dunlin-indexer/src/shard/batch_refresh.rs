@@ -40,7 +40,7 @@ impl Shard {
         self.refresh_in_batches(uuids, Urgency::Background, None).await
     }
 
-    pub(super) async fn refresh_for_request(self: &Arc<Self>, uuids: Vec<IndexUuid>) -> Result<()> {
+    pub(crate) async fn refresh_for_request(self: &Arc<Self>, uuids: Vec<IndexUuid>) -> Result<()> {
         match uuids.len() {
             ..=MAX_UNBATCHED_INDEX_COUNT => self.refresh_each(uuids, Urgency::Request).await,
             _ => self.refresh_in_batches(uuids, Urgency::Request, None).await,

@@ -57,6 +57,7 @@ impl PathSample {
 pub(crate) struct Sample {
     paths: BTreeMap<String, PathSample>,
     unlisted_paths: UnlistedPaths,
+    mapping: Arc<Mapping>,
     /// They are damaged or missing.
     pub unread_segments: Vec<SegmentId>,
 }
@@ -92,8 +93,8 @@ impl Sample {
                 Some(sampled) if seeding == Seeding::Pending => known.merge_with(sampled),
                 // Release 0.5.0 sampled only the newest segments. Text fits every value, so only another choice can hide most.
                 Some(sampled) if lacks_counts => {
-                    let kind = match known.kind.first {
-                        ValueKind::Text => known.kind.combine_with_later(sampled.kind),
+                    let kind = match self.mapping.detect_type(path, known.kind.first) {
+                        "string" => known.kind.combine_with_later(sampled.kind),
                         _ => sampled.kind.combine_with_later(known.kind),
                     };
                     FirstValue { kind, ..sampled }
@@ -295,7 +296,8 @@ impl Shard {
         else {
             return Ok(Sample::default());
         };
-        let sampler = Sampler { shard: self, uuid, known, mapping, sample: Mutex::default() };
+        let sample = Mutex::new(Sample { mapping: mapping.clone(), ..Sample::default() });
+        let sampler = Sampler { shard: self, uuid, known, mapping, sample };
         let mut segments = self.pin_segments(uuid, ids);
         if ids.is_empty() || segments.len() < ids.len() {
             segments = self.pin_segments(uuid, &self.list_segment_ids(uuid, |_| true));

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{HashMap, HashSet, IndexUuid, Result, SegmentId, SequenceNumber};
+use dunlin_core::{HashMap, HashSet, IndexUuid, Result, SegmentId, SequenceNumber, format_error};
 use dunlin_schema::{FirstValues, TIMESTAMP_FIELD, UnlistedPaths};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
@@ -196,6 +196,12 @@ impl Shard {
         self.scan_buffers(vec![uuid]).await?;
         let mut state = self.lock_served_state()?;
         let Some(index) = state.get_writable_index(uuid) else { return Ok(()) };
+        if !state.table_work.allows_removal(index) {
+            return Err(format_error!(
+                Overloaded,
+                "the field types of the index's key exceed the node's budget"
+            ));
+        }
         let mut values = index.first_values.convert_values(|path, value| {
             (!value.kind.is_unused || due_values.get_kinds().find_kind(path).is_none()).then_some(value)
         });

@@ -30,7 +30,7 @@ pub(crate) struct TableStatus {
     pub unread_segments: Vec<SegmentId>,
     /// Whose share the table uses.
     tenant: u64,
-    charge: TableCharge,
+    charge: Option<Box<TableCharge>>,
     /// The first commit that has the present table.
     pub commit_number: u64,
     /// The first commit that has the last sample or removal, neither of which a replay repeats.
@@ -106,11 +106,15 @@ impl TableWork {
     }
 
     pub(crate) fn compute_limit(&self, index: &Index) -> usize {
-        self.budget.compute_limit(
-            index.get_table_tenant(),
-            index.first_values.get_kinds(),
-            &index.table.charge,
-        )
+        self.budget.compute_limit(index.get_table_tenant(), index.first_values.get_kinds())
+    }
+
+    pub(crate) fn allows_removal(&self, index: &Index) -> bool {
+        index
+            .table
+            .charge
+            .as_ref()
+            .is_none_or(|charge| self.budget.allows_removal(index.get_table_tenant(), charge))
     }
 
     pub(crate) fn request_exchange(&mut self, index: &Index) {
@@ -213,6 +217,15 @@ impl ShardState {
         }
         self.changed_keys.insert(Key::FirstValues(uuid));
         self.views.lock().apply_change(index.create_list_change());
+    }
+
+    /// For the indexes that the log of a release without first values has created.
+    pub(crate) fn request_all_samples(&mut self) {
+        for index in self.indexes.values_mut() {
+            index.table.seeding = Seeding::Pending;
+            self.table_work.background_samples.add_index(index.uuid);
+            self.views.lock().apply_change(index.create_list_change());
+        }
     }
 
     /// Lets the views of the index have its provisional paths.

@@ -425,3 +425,17 @@ async fn frequent_path_replaces_the_removed_ones_of_a_full_table_with_the_types_
         Vec::from_iter(kinds.list_paths().map(|(path, kind)| (path, kind.json_types.has_fractions())));
     assert_eq!(actual, [("amount", true), ("rare", false)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn change_of_a_shared_table_removes_no_path() {
+    let cluster = Cluster::start_with_memory(1, 1, create_short_config(), 8 << 20).await;
+    let members = Vec::from_iter((0..2_000).map(|number| format!(r#""{number:0200}":1"#))).join(",");
+    for is_first_pass in [true, false] {
+        for uuid in 1..=30 {
+            let (index, other_type) = (create_index(uuid, 1), format!(r#""{uuid:0200}":"none""#));
+            let source = format!("{{{}}}", if is_first_pass { &members } else { &other_type });
+            cluster.write_document(&index, create_put("", &source)).await.unwrap();
+            assert_eq!(list_kinds(&cluster, &index).await.len(), 2_000);
+        }
+    }
+}
