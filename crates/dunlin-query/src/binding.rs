@@ -10,9 +10,7 @@ use std::sync::Arc;
 
 use dunlin_core::{HashMap, Result, check_step};
 use dunlin_protocol::IndexMetadata;
-use dunlin_schema::{
-    FieldKinds, FieldType, JsonTypes, Mapping, PathKind, PathRule, UnlistedPaths, ValueKind,
-};
+use dunlin_schema::{FieldKinds, JsonTypes, Mapping, PathKind, PathRule, UnlistedPaths, ValueKind};
 
 use crate::plan::inferred::{InferredType, depends_on_types, get_typing_template, is_scalar_type};
 use crate::plan::predicate::DateTokens;
@@ -287,22 +285,16 @@ fn list_partial_fields(
 ) -> Result<BTreeMap<String, PartialField>> {
     let mut fields = BTreeMap::new();
     for name in names.iter().filter(|_| schemas.len() > 1) {
-        let (mut index_count, mut date_count, mut is_scalar) = (0, 0, false);
+        let (mut index_count, mut is_scalar) = (0, false);
         for schema in schemas {
             check_step(1 + schema.mapping.rules.len())?;
             let (declared, inferred) = (schema.mapping.fields.get(name), schema.find_inferred_field(name));
             index_count += usize::from(declared.is_some() || inferred.is_some());
-            date_count += usize::from(
-                declared
-                    .is_some_and(|field| matches!(field.field_type, FieldType::Date | FieldType::DateNanos))
-                    || inferred.is_some_and(|field| field.inferred_type == InferredType::Date),
-            );
             is_scalar |= declared.is_some_and(|field| is_scalar_type(field.field_type))
                 || inferred.is_some_and(|field| field.inferred_type == InferredType::Scalar);
         }
-        let is_partly_date = (1..index_count).contains(&date_count);
-        if (1..schemas.len()).contains(&index_count) || is_partly_date {
-            fields.insert(name.clone(), PartialField { is_scalar, is_partly_date });
+        if (1..schemas.len()).contains(&index_count) {
+            fields.insert(name.clone(), PartialField { is_scalar });
         }
     }
     Ok(fields)

@@ -289,10 +289,7 @@ impl Compiler<'_> {
                     .filter(|_| source.borrow_path() == Source::Columns(name));
                 let is_date = matches!(&class, FieldClass::Typed(conversion) if conversion.is_date())
                     || inferred.is_some_and(|field| field.inferred_type == InferredType::Date);
-                // The bound may be meant for an index in which the field is no date.
-                let is_partly_date = self.partial_fields.get(name).is_some_and(|field| field.is_partly_date);
-                let is_lenient = query.is_lenient
-                    && !(query.checks_date_bounds && is_date && !is_partly_date)
+                let is_lenient = query.is_lenient && !(query.checks_date_bounds && is_date)
                     || has_wildcard
                     || is_second_reading;
                 let predicate = &*match source {

@@ -54,8 +54,7 @@ pub struct SearchRequest {
     pub aggregations: Vec<Aggregation>,
     /// The result of the statistics pass, if [`SearchRequest::needs_statistics`].
     pub statistics: Option<ScoringStatistics>,
-    /// The named fields that some of the searched indexes have, and others lack, or that are dates in only some.
-    /// [`crate::BoundRequest`] fills it.
+    /// The named fields that some of the searched indexes have, and others lack. [`crate::BoundRequest`] fills it.
     pub partial_fields: BTreeMap<String, PartialField>,
     /// For each of [`SearchRequest::list_index_clauses`], the indexes that it reaches only through an alias. `None` until
     /// the catalog has been asked.
@@ -73,8 +72,6 @@ pub type AliasedIndexes = Vec<(Vec<String>, Vec<String>)>;
 pub struct PartialField {
     /// It is a number or a boolean in one of the indexes.
     pub(crate) is_scalar: bool,
-    /// It is a date in some of the indexes, and has another type in others.
-    pub(crate) is_partly_date: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

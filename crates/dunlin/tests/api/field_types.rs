@@ -23,7 +23,6 @@ async fn reads_values_as_their_fields_do() {
         resolves_aliases_across_mappings,
         returns_timestamp_alias_without_source,
         replaces_dynamic_templates,
-        date_of_one_index_does_not_fail_a_text_range_in_another,
         describes_number_templates_and_aliases,
     );
 }
@@ -328,14 +327,6 @@ async fn returns_timestamp_alias_without_source(client: Client) {
     let search = json!({"_source": false, "fields": ["@timestamp"]});
     let response = client.fetch_json("POST /time-alias/_search", search).await;
     assert_eq!(response["hits"]["hits"][0]["fields"], json!({"@timestamp": [time]}));
-}
-
-async fn date_of_one_index_does_not_fail_a_text_range_in_another(client: Client) {
-    for (index, release) in [("releases-api", "v3"), ("releases-batch", "2026-01-02")] {
-        client.fetch_json(&format!("POST /{index}/_doc?refresh"), json!({"release": release})).await;
-    }
-    assert_eq!(client.fetch_json("GET /releases-*/_count?q=release:%3Ev2", "").await["count"], 1);
-    client.assert_error("GET /releases-batch/_count?q=release:%3Ev2", "", 400, "v2").await;
 }
 
 async fn replaces_dynamic_templates(client: Client) {
