@@ -54,6 +54,7 @@ INDEXES: dict[str, tuple[dict[str, Any], list[dict[str, Any]]]] = {
         [{"größe": value, "seen": DATE} for value in [1, "big", "2", True]] + [{"seen": "never"}],
     ),
     "epochs": ({}, [{"seen": DATE}, {"seen": DATE_MILLISECONDS}]),
+    "versions": ({}, [{"seen": "v1"}, {"seen": "v3"}]),
     "arrays": ({}, [{"load": [7.5, 1, 0.5], "tags": ["b", 2, "a", True]}]),
     "alias": (
         {"properties": {"time": {"type": "date"}, "@timestamp": {"type": "alias", "path": "time"}}},
@@ -206,6 +207,17 @@ def test_conflict_names_its_indexes(url: str) -> None:
         Elasticsearch(url).esql.query(query=create_query("api flags numbers", "WHERE failed"))
     with pytest.raises(BadRequestError, match="too many fields.*unlisted::keyword"):
         Elasticsearch(url).esql.query(query=create_query("full", "STATS MAX(unlisted)"))
+
+
+def test_query_string_refuses_only_a_bound_that_no_index_reads(url: str) -> None:
+    client = Elasticsearch(url)
+    assert client.count(index="typed-epochs,typed-versions", q="seen:>v2")["count"] == 1
+    for indexes, text in [
+        ("typed-epochs,typed-api", "seen:>v2"),
+        ("typed-flags,typed-numbers", "created:<2026-1-5"),
+    ]:
+        with pytest.raises(BadRequestError, match="not a date"):
+            client.count(index=indexes, q=text)
 
 
 def run_command(url: str, *arguments: str) -> subprocess.CompletedProcess[str]:

@@ -10,7 +10,9 @@ use std::sync::Arc;
 
 use dunlin_core::{HashMap, Result, check_step};
 use dunlin_protocol::IndexMetadata;
-use dunlin_schema::{FieldKinds, JsonTypes, Mapping, PathKind, PathRule, UnlistedPaths, ValueKind};
+use dunlin_schema::{
+    FieldKinds, FieldType, JsonTypes, Mapping, PathKind, PathRule, UnlistedPaths, ValueKind,
+};
 
 use crate::plan::inferred::{InferredType, depends_on_types, get_typing_template, is_scalar_type};
 use crate::plan::predicate::DateTokens;
@@ -285,16 +287,27 @@ fn list_partial_fields(
 ) -> Result<BTreeMap<String, PartialField>> {
     let mut fields = BTreeMap::new();
     for name in names.iter().filter(|_| schemas.len() > 1) {
-        let (mut index_count, mut is_scalar) = (0, false);
+        let (mut index_count, mut is_scalar, mut is_string, mut is_date) = (0, false, false, false);
         for schema in schemas {
             check_step(1 + schema.mapping.rules.len())?;
             let (declared, inferred) = (schema.mapping.fields.get(name), schema.find_inferred_field(name));
             index_count += usize::from(declared.is_some() || inferred.is_some());
+            let declaration =
+                schema.find_declaration(name).filter(|_| declared.is_some() || inferred.is_some());
+            let (field_type, inferred_type) =
+                (declaration.map(|field| field.field_type), inferred.map(|field| field.inferred_type));
             is_scalar |= declared.is_some_and(|field| is_scalar_type(field.field_type))
-                || inferred.is_some_and(|field| field.inferred_type == InferredType::Scalar);
+                || inferred_type == Some(InferredType::Scalar);
+            is_string |= matches!(field_type, Some(FieldType::Text | FieldType::Keyword | FieldType::Ip))
+                || inferred_type == Some(InferredType::Text);
+            is_date |= matches!(field_type, Some(FieldType::Date | FieldType::DateNanos))
+                || inferred_type == Some(InferredType::Date);
         }
-        if (1..schemas.len()).contains(&index_count) {
-            fields.insert(name.clone(), PartialField { is_scalar });
+        if (1..schemas.len()).contains(&index_count) || is_date && (is_scalar || is_string) {
+            fields.insert(
+                name.clone(),
+                PartialField { is_scalar, is_string_beside_date: is_string && is_date },
+            );
         }
     }
     Ok(fields)

@@ -184,6 +184,15 @@ impl Compiler<'_> {
             )
     }
 
+    /// Whether another searched index, in which the field `name` is no date, can read the bounds of `predicate`. A deletion
+    /// must read them in every index.
+    fn fits_other_index(&self, name: &str, predicate: &Predicate) -> bool {
+        let are_scalars =
+            || predicate.list_literals().all(|bound| Value::parse_scalar(&bound.text).is_some());
+        let field = self.partial_fields.get(name).filter(|_| !self.is_deletion);
+        field.is_some_and(|field| field.is_string_beside_date || field.is_scalar && are_scalars())
+    }
+
     fn compile_field_query(&mut self, query: &FieldQuery) -> Result<Node> {
         if let Some(text_query) = query.create_text_query()
             && let name = &query.fields[0].pattern
@@ -289,7 +298,8 @@ impl Compiler<'_> {
                     .filter(|_| source.borrow_path() == Source::Columns(name));
                 let is_date = matches!(&class, FieldClass::Typed(conversion) if conversion.is_date())
                     || inferred.is_some_and(|field| field.inferred_type == InferredType::Date);
-                let is_lenient = query.is_lenient && !(query.checks_date_bounds && is_date)
+                let is_lenient = query.is_lenient
+                    && !(query.checks_date_bounds && is_date && !self.fits_other_index(name, predicate))
                     || has_wildcard
                     || is_second_reading;
                 let predicate = &*match source {

@@ -55,6 +55,7 @@ pub struct SearchRequest {
     /// The result of the statistics pass, if [`SearchRequest::needs_statistics`].
     pub statistics: Option<ScoringStatistics>,
     /// The named fields that some of the searched indexes have, and others lack. [`crate::BoundRequest`] fills it.
+    /// It also has those that are dates in only some.
     pub partial_fields: BTreeMap<String, PartialField>,
     /// For each of [`SearchRequest::list_index_clauses`], the indexes that it reaches only through an alias. `None` until
     /// the catalog has been asked.
@@ -72,6 +73,8 @@ pub type AliasedIndexes = Vec<(Vec<String>, Vec<String>)>;
 pub struct PartialField {
     /// It is a number or a boolean in one of the indexes.
     pub(crate) is_scalar: bool,
+    /// It is a date in one of the indexes, and text, a keyword or an address in another.
+    pub(crate) is_string_beside_date: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
