@@ -79,4 +79,5 @@ In the same setting, the first search after a new field's `refresh=true` had a m
 - Footers have no value counts, so they alone cannot rank paths or kinds.
 - The first repair kept every kind on which the shards agreed. Its fixture then showed 1,000 words that 0.5.0 had hidden behind 10 newer numbers. Rows from before and after
   that upgrade cannot be told apart after a merge, so a sampled kind other than text is chosen again from all rows. Quoted numbers are text too, which that version missed.
+  It also retyped 100 dates that 200 epoch numbers had followed. So the oldest value must agree with the new majority.
 - A path that an answer had recorded from a buffered row was never erased if the row was deleted before its build. A new test of erasure found it.

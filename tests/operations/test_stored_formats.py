@@ -194,13 +194,15 @@ def test_upgrade_samples_the_log_and_keeps_quoted_numbers_as_text(
     version: int, name: str, tmp_path: Path
 ) -> None:
     """0.4.0 was killed with these in its log. `code` has 1 and then words, and `version` has "1.1" and "1.10".
-    Version 7 is what 0.5.0 made of a committed copy, with one more `version` of 2."""
+    Version 7 is what 0.5.0 made of a committed copy, with one more `version` of 2.
+    `created` has 100 ISO 8601 dates, after which 0.5.0 stored 200 numbers."""
     objects, _ = read_fixture(FIXTURE_DIRECTORY / f"cases/text-fields-v{version}.zip")
     with Cluster(tmp_path) as cluster:
         upload_objects(cluster.start_blob_service(), objects)
         client = cluster.create_client(cluster.start_nodes("coordinator", "indexer", "searcher")[2])
         client.wait_for_success("GET /logs/_count")
         assert fetch_types(client, "logs", name) == {name: ["text"]}
+        assert fetch_types(client, "logs", "created") == {"created": ["date"]}
 
 
 def test_upgrade_samples_an_object_once_it_is_restored(tmp_path: Path) -> None:

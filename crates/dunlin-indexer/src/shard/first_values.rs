@@ -22,6 +22,8 @@ use crate::state::{IndexQueue, ShardState};
 
 /// How long a view waits for the other shards of its index. Their own views then include the earlier values.
 const EXCHANGE_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A mapping change needs only the log, so it proceeds without a commit that hangs.
+const DATE_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a refresh or a scan needs of its index to add first values.
 pub(super) struct ValueRecorder {
@@ -200,7 +202,8 @@ impl Shard {
             return Ok(());
         }
         self.scan_buffers(uuids.clone()).await?;
-        self.commit_tables(&uuids).await
+        let commit = self.commit_tables(&uuids);
+        self.node.environment.run_with_timeout(DATE_COMMIT_TIMEOUT, commit).await.unwrap_or(Ok(()))
     }
 
     /// Waits for what `TableStatus::blocks_views` of `uuids` stands for. A refresh may make it true again.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dunlin_core::{HashSet, IndexUuid, Result, SegmentId};
+use dunlin_core::{HashSet, IndexUuid, Result, SegmentId, Timestamp};
 use dunlin_schema::{
     Evidence, FieldKinds, FirstValue, FirstValues, JsonTypes, KindCounts, MAX_STORED_PATH_BYTES,
     MAX_STORED_PATH_COUNT, Mapping, PathKind, TIMESTAMP_FIELD, UnlistedPaths, ValueKind,
@@ -39,9 +39,16 @@ const KEPT_PATH_COUNT: usize = 2 * MAX_STORED_PATH_COUNT;
 struct PathSample {
     counts: KindCounts,
     json_types: JsonTypes,
+    /// The oldest sampled value that is no placeholder, after the start time and the id of its segment and its row.
+    oldest_value: Option<((Timestamp, SegmentId, u32), ValueKind)>,
 }
 
 impl PathSample {
+    fn add_sample(&mut self, other: &Self) {
+        self.counts.add_counts(&other.counts);
+        self.oldest_value = self.oldest_value.into_iter().chain(other.oldest_value).min();
+    }
+
     fn count_values(&self) -> u64 {
         self.counts.count_values(&ValueKind::ALL)
     }
@@ -76,6 +83,17 @@ impl Sample {
         self.unlisted_paths = UnlistedPaths::Any;
     }
 
+    /// Whether `known`, which release 0.5.0 took from the newest segments, hides the older values of `path`. Text hides none. If
+    /// the oldest value lacks the type of the `majority`, that may have arrived after the choice.
+    fn contradicts_kind(&self, path: &str, known: ValueKind, majority: ValueKind) -> bool {
+        let detect_type = |kind| {
+            self.mapping.detect_type(path, if kind == ValueKind::Float { ValueKind::Integer } else { kind })
+        };
+        let oldest_type =
+            self.paths.get(path).and_then(|sample| sample.oldest_value).map(|(_, kind)| detect_type(kind));
+        detect_type(known) != "string" && oldest_type == Some(detect_type(majority))
+    }
+
     /// Adds the sample to `table`, which is in the state `seeding`. A kind that a view may have had stays, unless release 0.5.0
     /// sampled it. If not all paths fit, the most frequent do, and they displace those that it chose by their names.
     pub(crate) fn extend_table(
@@ -91,11 +109,10 @@ impl Sample {
             let value = match self.paths.get(path).map(PathSample::create_value) {
                 None => known,
                 Some(sampled) if seeding == Seeding::Pending => known.merge_with(sampled),
-                // Release 0.5.0 sampled only the newest segments. Text fits every value, so only another choice can hide most.
                 Some(sampled) if lacks_counts => {
-                    let kind = match self.mapping.detect_type(path, known.kind.first) {
-                        "string" => known.kind.combine_with_later(sampled.kind),
-                        _ => sampled.kind.combine_with_later(known.kind),
+                    let kind = match self.contradicts_kind(path, known.kind.first, sampled.kind.first) {
+                        true => sampled.kind.combine_with_later(known.kind),
+                        false => known.kind.combine_with_later(sampled.kind),
                     };
                     FirstValue { kind, ..sampled }
                 }
@@ -127,56 +144,65 @@ fn sample_group(
     (path, column, value_type): &(String, ColumnId, ValueType),
     deleted_rows: &RoaringBitmap,
     mapping: &Mapping,
-) -> ReadResult<KindCounts> {
-    let (group, mut counts, mut buffer) =
-        (reader.get_group(group_index, source), KindCounts::default(), Vec::new());
+) -> ReadResult<PathSample> {
+    let (group, mut sample, mut buffer) =
+        (reader.get_group(group_index, source), PathSample::default(), Vec::new());
+    let summary = reader.get_summary();
+    let get_position = |row| (summary.time_range.start, summary.id, group.get_first_row() + row);
     let (strings, numbers) = match value_type {
         ValueType::String => (group.read_strings(*column)?, None),
         _ => (None, group.read_numbers(*column)?),
     };
     let string_index = strings.as_ref().map(|strings| strings.get_value_index());
     let Some(value_index) = string_index.or(numbers.as_ref().map(|numbers| numbers.get_value_index())) else {
-        return Ok(counts);
+        return Ok(sample);
     };
     let mut rows = value_index.match_exists();
     rows.retain(|row| deleted_rows.is_empty() || !deleted_rows.contains(group.get_first_row() + row));
     let row_count = rows.count_ones() as usize;
     let Some(strings) = &strings else {
-        counts.add_values(value_type.get_default_kind(), row_count as u64);
-        return Ok(counts);
+        sample.counts.add_values(value_type.get_default_kind(), row_count as u64);
+        sample.oldest_value =
+            rows.iter().next().map(|row| (get_position(row), value_type.get_default_kind()));
+        return Ok(sample);
     };
     let (step, format) =
         (row_count.div_ceil(SAMPLE_VALUE_COUNT).max(1), load_detection_format(mapping, path));
-    for value in rows.iter().step_by(step).filter_map(|row| value_index.get_value_range(row).next()) {
+    for row in rows.iter().step_by(step) {
+        let Some(value) = value_index.get_value_range(row).next() else { continue };
         let text = strings.get_entry(strings.get_ordinal(value), &mut buffer);
-        counts.add_values(classify_string(text, format.as_ref()), step as u64);
+        let kind = classify_string(text, format.as_ref());
+        sample.counts.add_values(kind, step as u64);
+        if kind != ValueKind::Placeholder {
+            sample.oldest_value.get_or_insert((get_position(row), kind));
+        }
     }
-    Ok(counts)
+    Ok(sample)
 }
 
 /// Estimates the live values of `column` from evenly spaced row groups. It reads further ones only if those have none.
 fn sample_column(
     (reader, source): (&SegmentReader, &dyn ChunkSource),
     column: ColumnId,
-    sample_group: impl Fn(usize) -> ReadResult<KindCounts>,
-) -> ReadResult<KindCounts> {
+    sample_group: impl Fn(usize) -> ReadResult<PathSample>,
+) -> ReadResult<PathSample> {
     let groups = Vec::from_iter(
         (0..reader.get_group_count()).filter(|&index| reader.get_group(index, source).has_column(column)),
     );
-    let (step, mut counts) = (groups.len().div_ceil(SAMPLE_GROUP_COUNT), KindCounts::default());
+    let (step, mut sample) = (groups.len().div_ceil(SAMPLE_GROUP_COUNT), PathSample::default());
     for offset in 0..step {
         let (sampled_groups, mut missing_chunks) =
             (groups[offset..].iter().step_by(step), MissingChunks::default());
         for &index in sampled_groups.clone() {
-            counts.add_counts(&missing_chunks.record(sample_group(index))?.unwrap_or_default());
+            sample.add_sample(&missing_chunks.record(sample_group(index))?.unwrap_or_default());
         }
         missing_chunks.into_result()?;
-        if counts != KindCounts::default() {
-            counts.scale_counts((groups.len() - offset) as f64 / sampled_groups.len() as f64);
+        if sample.count_values() > 0 {
+            sample.counts.scale_counts((groups.len() - offset) as f64 / sampled_groups.len() as f64);
             break;
         }
     }
-    Ok(counts)
+    Ok(sample)
 }
 
 /// Draws segments in proportion to their rows. Each comes with the factor by which its counts stand for the others.
@@ -243,11 +269,11 @@ impl Sampler<'_> {
                 |index| sample_group((reader, source), index, column, &deleted_rows, &self.mapping);
             sample_column((reader, source), column.1, sample_group)
         });
-        let (counts, mut sample) = (reads.await?, self.sample.lock());
-        for ((path, _, value_type), mut counts) in columns.into_iter().zip(counts) {
-            counts.scale_counts(weight.unwrap_or(1.0));
+        let (column_samples, mut sample) = (reads.await?, self.sample.lock());
+        for ((path, _, value_type), mut column_sample) in columns.into_iter().zip(column_samples) {
+            column_sample.counts.scale_counts(weight.unwrap_or(1.0));
             let path_sample = sample.paths.entry(path).or_default();
-            path_sample.counts.add_counts(&counts);
+            path_sample.add_sample(&column_sample);
             path_sample.json_types = path_sample.json_types | value_type.get_default_kind().get_json_type();
         }
         if weight.is_some() {

@@ -439,3 +439,19 @@ async fn change_of_a_shared_table_removes_no_path() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn change_of_date_detection_proceeds_while_commits_hang() {
+    let (cluster, index) = (Cluster::start(1, 1, create_short_config()).await, create_index(1, 1));
+    cluster
+        .get_node(0)
+        .backend
+        .set_rule(|_, key| key.starts_with("data-").then_some(Fault::Delay(Duration::from_secs(600))));
+    cluster.write_document(&index, create_put("", r#"{"host":"web"}"#)).await.unwrap();
+    list_kinds(&cluster, &index).await;
+    let mapping = Arc::new(dunlin_schema::parse_mapping(br#"{"date_detection":false}"#).unwrap());
+    let index = Arc::new(IndexMetadata { version: 2, mapping, ..Arc::unwrap_or_clone(index) });
+    let start_time = cluster.get_time();
+    cluster.change_index(ShardId(1), IndexChange::Update(index)).await;
+    assert!(cluster.get_time() - start_time < Duration::from_secs(4));
+}
