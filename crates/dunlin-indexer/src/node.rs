@@ -78,6 +78,8 @@ pub(crate) struct Node {
     /// By a hash of the index. A batch holds one from its first merge outside the shard's lock until it is logged, so
     /// that concurrent updates of a large document do not void each other's merges.
     pub update_locks: [tokio::sync::Mutex<()>; 256],
+    /// Gets of large sources begin one at a time.
+    pub large_get_queue: tokio::sync::Mutex<()>,
     /// By a hash of the index, so that a segment that cannot be read delays no other index. One permit per id of a batch.
     pub lookup_permits: [Semaphore; 256],
     pub field_sampler: Arc<FieldSampler>,
@@ -140,6 +142,7 @@ impl Node {
             id_read_permits: Semaphore::new(MAX_READ_ID_COUNT as usize),
             warming_permits: Semaphore::new(config.max_merge_bytes as usize / 2),
             upload_limiter: UploadLimiter::new(environment),
+            large_get_queue: Default::default(),
             update_locks: std::array::from_fn(|_| Default::default()),
             lookup_permits: std::array::from_fn(|_| {
                 Semaphore::new(LOOKUP_IDS_PER_CORE * environment.get_core_count())

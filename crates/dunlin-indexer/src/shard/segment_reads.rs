@@ -214,6 +214,18 @@ impl Shard {
             }
         }
         row_numbers.sort_by_key(|row| source_rows.binary_search(row).is_err());
+        if let Some(memory) = memory.filter(|_| needs_sources)
+            && let byte_count =
+                segment.run_read(|reader, _| Ok(reader.estimate_source_bytes(&row_numbers))).await?
+            && byte_count > MAX_INLINE_SOURCE_BYTES
+        {
+            // Many such gets would otherwise be decoded in a row, on the task that reads every call of their connection.
+            let wait_for_turn = async {
+                let _guard = self.node.large_get_queue.lock().await;
+                tokio::task::yield_now().await;
+            };
+            Box::pin(memory.reserve_during(byte_count as usize, wait_for_turn)).await?;
+        }
         let fetched_rows = segment.run_read(|reader, source| match (needs_sources, memory) {
             (true, None) => {
                 let metadata = reader.fetch_metadata(source, &row_numbers[source_rows.len()..])?;

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use dunlin_core::{Environment, MemoryReservation, Result, format_error};
+use dunlin_core::{Environment, ErrorKind, MemoryReservation, Result, format_error};
 use dunlin_protocol::GetOptions;
 
 /// A get may hold this many times its `max_source_bytes` in all, since a small document is read with its row group.
@@ -31,6 +31,17 @@ impl GetMemory {
     pub(crate) fn reserve_decoded_source(&self, byte_count: usize) -> Result<()> {
         self.check_source_bytes(self.decoded_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count)?;
         self.reserve_bytes(byte_count)
+    }
+
+    /// Runs `wait` with `byte_count` more reserved, so that the tenant's share bounds the gets that wait.
+    pub(crate) async fn reserve_during(&self, byte_count: usize, wait: impl Future) -> Result<()> {
+        let mut part = self.reservation.create_part();
+        match part.grow_to(byte_count) {
+            Err(error) if error.kind == ErrorKind::Overloaded => return Err(error),
+            // `byte_count` is an estimate, so only the real size may refuse the get for good.
+            _ => drop(wait.await),
+        }
+        Ok(())
     }
 
     pub(crate) fn check_source_bytes(&self, byte_count: usize) -> Result<()> {
