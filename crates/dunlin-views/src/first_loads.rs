@@ -6,20 +6,23 @@ use std::time::Duration;
 
 use dunlin_core::limits::VIEW_TIMEOUT;
 use dunlin_core::{Environment, HashMap, ShardId};
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 /// A shard, and a hash of its indexes. A collision only delays a search.
 type LoadKey = (ShardId, u64);
 
+/// A `watch` channel would wake its waiters in a random order, which a simulation cannot replay.
 #[derive(Default)]
-pub(crate) struct FirstLoads(Mutex<HashMap<LoadKey, watch::Receiver<()>>>);
+pub(crate) struct FirstLoads(Mutex<HashMap<LoadKey, Shared<oneshot::Receiver<()>>>>);
 
 /// Drop it once the views are cached.
 pub(crate) struct LoadGuard<'a> {
     loads: &'a FirstLoads,
     key: LoadKey,
-    _sender: watch::Sender<()>,
+    _sender: oneshot::Sender<()>,
 }
 
 impl FirstLoads {
@@ -30,16 +33,16 @@ impl FirstLoads {
         key: LoadKey,
         timeout: Duration,
     ) -> Option<LoadGuard<'_>> {
-        let mut receiver = {
+        let receiver = {
             let mut receivers = self.0.lock();
             let Some(receiver) = receivers.get(&key) else {
-                let (sender, receiver) = watch::channel(());
-                receivers.insert(key, receiver);
+                let (sender, receiver) = oneshot::channel();
+                receivers.insert(key, receiver.shared());
                 return Some(LoadGuard { loads: self, key, _sender: sender });
             };
             receiver.clone()
         };
-        environment.run_with_timeout(timeout.min(VIEW_TIMEOUT) / 2, receiver.changed()).await;
+        environment.run_with_timeout(timeout.min(VIEW_TIMEOUT) / 2, receiver).await;
         None
     }
 }
