@@ -18,7 +18,7 @@ use jiff::fmt::temporal::DateTimePrinter;
 
 use super::action::{Action, ActionKind};
 use super::plan::{CompletedWrite, WritePlan, check_total_length, estimate_write_memory};
-use super::tenants::{IndexPrefix, TenantProtocol};
+use super::tenants::IndexPrefix;
 use super::text::{decode_text, measure_decoded_length};
 use crate::transport::Request;
 use crate::transport::server::MAX_INLINE_BYTES;
@@ -172,13 +172,13 @@ fn read_index_prefix<'a>(request: &'a Request) -> Result<&'a str> {
     Ok(header.or(request.find_parameter("index_prefix")).unwrap_or(DEFAULT_PREFIX))
 }
 
-/// Writes the documents that `convert_body` adds. Without `tenant_protocol`, the request has no tenant.
+/// Writes the documents that `convert_body` adds. With `has_tenants`, `X-Scope-OrgID` extends the index prefix.
 pub(super) async fn write_converted_body(
     request: &Request<'_>,
-    tenant_protocol: Option<TenantProtocol>,
+    has_tenants: bool,
     convert_body: impl Fn(Bytes, &mut Conversion) -> Result<()> + Clone + Send + 'static,
 ) -> Result<CompletedWrite> {
-    let prefix = IndexPrefix::read_from(request, tenant_protocol, read_index_prefix(request)?)?;
+    let prefix = IndexPrefix::read_from(request, has_tenants, read_index_prefix(request)?)?;
     let run_conversion = async |job_bytes| {
         let mut conversion = Conversion::from_request(request, &prefix.text, job_bytes <= MAX_INLINE_BYTES);
         conversion.reserve_memory()?;

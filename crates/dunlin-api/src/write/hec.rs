@@ -73,7 +73,7 @@ async fn store_body(
     }
     let defaults =
         METADATA_NAMES.map(|name| Some(serde_json::Value::from(request.find_parameter(name)?).to_string()));
-    let completed = write_converted_body(request, None, move |body, conversion| {
+    let completed = write_converted_body(request, false, move |body, conversion| {
         convert_body(body, &defaults, conversion)
     });
     if let Some(failures) = completed.await?.find_line_failures() {

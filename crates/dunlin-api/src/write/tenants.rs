@@ -1,19 +1,21 @@
-//! Keeps the tenants of `X-Scope-OrgID` in distinct indexes. See `journal/bugs/loki-tenants-share-index.md`.
+//! Keeps the Loki tenants of `X-Scope-OrgID` in distinct indexes. See `journal/bugs/loki-tenants-share-index.md`.
 //!
-//! Release 0.5.0 gave some tenants other names. Invariant: no write creates a tenant's index without the templates and
-//! pipelines that its former name has, unless a template is meant for the new name.
+//! Release 0.5.0 gave some tenants other names. Invariant: a push creates such a tenant's index only if that loses no
+//! template, setting, mapping or alias of its former name. A template that names the tenant replaces the former ones.
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use dunlin_catalog::{ResolveOptions, Template, TemplateKind, select_templates, validate_alias_name};
+use dunlin_catalog::{
+    CatalogClient, ResolveOptions, Template, TemplateKind, select_templates, validate_alias_name,
+};
 use dunlin_core::limits::MAX_INDEX_NAME_BYTES;
-use dunlin_core::{Error, ErrorKind, HashSet, Result, format_error};
+use dunlin_core::{Error, ErrorKind, HashMap, Result, format_error, matches_wildcard};
 use dunlin_router::TargetName;
-use dunlin_schema::IndexPipelines;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use super::index_naming::format_index_name;
 use super::text::decode_text;
@@ -24,17 +26,22 @@ const TENANT_HEADER: &str = "x-scope-orgid";
 const MAX_CACHED_NAME_COUNT: usize = 200_000;
 const MAX_CONCURRENT_READ_COUNT: usize = 64;
 
-/// The hashes of the pairs of a name and its former name that have passed `check_former_name`.
 #[derive(Default)]
 pub(crate) struct TenantCache {
-    checked_names: Mutex<HashSet<u64>>,
+    /// By the hash of a name and its former name, whether a push may create the index. If not, each push looks it up,
+    /// since it may have been deleted.
+    creation_permissions: Mutex<HashMap<u64, bool>>,
     hasher: foldhash::quality::RandomState,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum TenantProtocol {
-    Loki,
-    Otlp,
+impl TenantCache {
+    fn insert_permission(&self, hash: u64, may_create: bool) {
+        let mut permissions = self.creation_permissions.lock();
+        if permissions.len() >= MAX_CACHED_NAME_COUNT {
+            permissions.clear();
+        }
+        permissions.insert(hash, may_create);
+    }
 }
 
 /// The start of the index names of a request.
@@ -59,19 +66,20 @@ fn encode_tenant(tenant: &[u8]) -> String {
         .collect()
 }
 
+async fn is_existing_name(catalog: &CatalogClient, name: &str) -> Result<bool> {
+    let options = ResolveOptions { ignore_unavailable: true, ..ResolveOptions::default() };
+    Ok(!catalog.fetch_expression(name, options).await?.is_empty())
+}
+
 impl IndexPrefix {
-    /// Appends the request's tenant, if it has one and `protocol` is given, and a hyphen to `text`.
-    pub fn read_from(request: &Request, protocol: Option<TenantProtocol>, text: &str) -> Result<Self> {
-        let tenant = request.head.headers.get(TENANT_HEADER).filter(|tenant| !tenant.is_empty());
-        let Some((tenant, protocol)) = tenant.zip(protocol) else {
+    /// With `has_tenants`, appends the request's tenant, if it has one, and a hyphen to `text`.
+    pub fn read_from(request: &Request, has_tenants: bool, text: &str) -> Result<Self> {
+        let tenant =
+            request.head.headers.get(TENANT_HEADER).filter(|tenant| has_tenants && !tenant.is_empty());
+        let Some(tenant) = tenant else {
             return Ok(Self { text: text.to_owned(), former_text: text.to_owned() });
         };
-        let former_text = match protocol {
-            TenantProtocol::Loki => {
-                format_index_name(text, &(decode_text(tenant.as_bytes()).replace('-', "_") + "-"))
-            }
-            TenantProtocol::Otlp => text.to_owned(),
-        };
+        let former_text = format_index_name(text, &(decode_text(tenant.as_bytes()).replace('-', "_") + "-"));
         let text = format!("{text}{}-", encode_tenant(tenant.as_bytes()));
         if text.len() >= MAX_INDEX_NAME_BYTES {
             return Err(format_error!(
@@ -82,30 +90,60 @@ impl IndexPrefix {
         Ok(Self { text, former_text })
     }
 
-    /// Fails with `WriteBlocked` if one of `targets`, which start with this prefix, would lose a template or a pipeline.
+    fn format_former_name(&self, name: &str) -> String {
+        format_index_name(&self.former_text, &name[self.text.len()..])
+    }
+
+    /// Fails with `WriteBlocked`, which senders retry, until an operator has prepared the key and each of `targets`.
     pub async fn check_former_names(&self, request: &Request<'_>, targets: &[TargetName]) -> Result<()> {
         if self.text == self.former_text {
             return Ok(());
         }
         let cache = &request.api.tenant_cache;
-        let hash_name = |name: &str| cache.hasher.hash_one((name, &self.former_text));
-        // Any other name fails in the write, with its own error.
-        let names = Vec::from_iter(targets.iter().map(|target| target.name.as_str()).filter(|name| {
-            !cache.checked_names.lock().contains(&hash_name(name))
-                && name.starts_with(&self.text)
-                && request.principal.has_privileges(name, Privileges::CREATE_DOC)
-                && validate_alias_name(name).is_ok()
-        }));
+        let is_authorized = |name: &str| request.principal.has_privileges(name, Privileges::CREATE_DOC);
+        let mut names = Vec::new();
+        // A name that is skipped for being invalid or unauthorized fails in the write, with its own error.
+        for name in targets.iter().map(|target| target.name.as_str()) {
+            if !name.starts_with(&self.text) || validate_alias_name(name).is_err() {
+                continue;
+            }
+            if is_authorized(name) {
+                let hash = cache.hasher.hash_one((name, &self.former_text));
+                let may_create = cache.creation_permissions.lock().get(&hash).copied();
+                names.extend((may_create != Some(true)).then_some((name, hash, may_create.is_some())));
+            } else if is_authorized(&self.format_former_name(name)) {
+                return Err(format_error!(
+                    WriteBlocked,
+                    "the API key may write [{}], the name of [{name}] in release 0.5.0; if it is this tenant's key, grant it [{}*]",
+                    self.format_former_name(name),
+                    self.text
+                ));
+            }
+        }
         if names.is_empty() {
             return Ok(());
         }
         let check_names = async {
-            let catalog = request.get_catalog()?;
-            let kinds = [TemplateKind::Composable, TemplateKind::Component, TemplateKind::Legacy];
-            let templates = try_join_all(kinds.map(|kind| catalog.list_templates(kind, "*"))).await?;
-            let templates = Vec::from_iter(templates.into_iter().flatten().map(Arc::new));
-            let checks =
-                Vec::from_iter(names.iter().map(|name| self.check_former_name(request, &templates, name)));
+            let catalog = request.get_catalog()?.with_confirmed_reads(false);
+            let templates = OnceCell::new();
+            let list_templates = async || {
+                let kinds = [TemplateKind::Composable, TemplateKind::Component, TemplateKind::Legacy];
+                let templates = try_join_all(kinds.map(|kind| catalog.list_templates(kind, "*"))).await?;
+                Result::<_>::Ok(Vec::from_iter(templates.into_iter().flatten().map(Arc::new)))
+            };
+            let (catalog, templates, list_templates) = (&catalog, &templates, &list_templates);
+            let checks = Vec::from_iter(names.iter().map(|&(name, hash, is_cached)| async move {
+                if is_cached && is_existing_name(catalog, name).await? {
+                    return Ok(());
+                }
+                let templates = templates.get_or_try_init(list_templates).await?;
+                let refusal = self.find_creation_refusal(catalog, templates, name).await?;
+                cache.insert_permission(hash, refusal.is_none());
+                match refusal {
+                    Some(error) if !is_existing_name(catalog, name).await? => Err(error),
+                    _ => Ok(()),
+                }
+            }));
             stream::iter(checks).buffered(MAX_CONCURRENT_READ_COUNT).try_collect::<()>().await
         };
         Box::pin(check_names).await.map_err(|error| match error.kind {
@@ -113,57 +151,46 @@ impl IndexPrefix {
                 Error { kind: ErrorKind::Overloaded, ..error }
             }
             _ => error,
-        })?;
-        let mut checked_names = cache.checked_names.lock();
-        if checked_names.len() >= MAX_CACHED_NAME_COUNT {
-            checked_names.clear();
-        }
-        checked_names.extend(names.into_iter().map(hash_name));
-        Ok(())
+        })
     }
 
-    async fn check_former_name(
+    /// The error for a push that would create the index `name`, or `None` if it may.
+    async fn find_creation_refusal(
         &self,
-        request: &Request<'_>,
+        catalog: &CatalogClient,
         templates: &[Arc<Template>],
         name: &str,
-    ) -> Result<()> {
-        let former_name = format_index_name(&self.former_text, &name[self.text.len()..]);
+    ) -> Result<Option<Error>> {
+        let former_name = self.format_former_name(name);
         let [selected, former_selected] =
             [name, &former_name].map(|name| select_templates(templates.iter(), name));
-        let (catalog, options) = (
-            request.get_catalog()?,
-            ResolveOptions { ignore_unavailable: true, ..ResolveOptions::default() },
-        );
-        let (indexes, former_indexes) = futures::try_join!(
-            catalog.fetch_expression(name, options),
-            catalog.fetch_expression(&former_name, options)
-        )?;
-        let list_names = |IndexPipelines { default_pipeline, final_pipeline }: IndexPipelines| {
-            Vec::from_iter([default_pipeline, final_pipeline].into_iter().flatten().map(str::to_owned))
+        // Only `encode_tenant` puts these characters in a tenant or a service.
+        let names_tenant = |pattern: &String| {
+            pattern.contains(['~', '='])
+                && matches_wildcard(pattern, name)
+                && !matches_wildcard(pattern, &former_name)
         };
-        let pipelines = Vec::from_iter(
-            selected.iter().flat_map(|template| list_names(template.definition.mapping.get_pipelines())),
-        );
-        let mut former_pipelines =
-            former_indexes.iter().flat_map(|index| list_names(index.metadata.mapping.get_pipelines()));
-        let has_own_template = selected.iter().any(|template| {
-            template.kind != TemplateKind::Component
-                && !template
-                    .patterns
-                    .iter()
-                    .any(|pattern| dunlin_core::matches_wildcard(pattern, &former_name))
-        });
-        let is_equivalent =
-            selected == former_selected && former_pipelines.all(|name| pipelines.contains(&name));
-        if is_equivalent || has_own_template || !indexes.is_empty() {
-            return Ok(());
+        if selected != former_selected
+            && !selected.iter().flat_map(|template| &template.patterns).any(names_tenant)
+        {
+            return Ok(Some(format_error!(
+                WriteBlocked,
+                "[{name}] would lack the templates of [{former_name}], its name in release 0.5.0; \
+                 add the pattern [{}*] to an index template, or create [{name}]",
+                self.text
+            )));
         }
-        Err(format_error!(
-            WriteBlocked,
-            "[{name}] would lack a template or a pipeline of [{former_name}], where release 0.5.0 wrote this tenant's lines; \
-             create that index, or an index template only for [{}*]",
-            self.text
-        ))
+        let options = ResolveOptions { ignore_unavailable: true, ..ResolveOptions::default() };
+        let loses_definition = catalog.describe_indexes(&former_name, options).await?.iter().any(|index| {
+            index.metadata.name != former_name
+                || !(index.matches_templates(&selected) || index.matches_templates(&former_selected))
+        });
+        Ok(loses_definition.then(|| {
+            format_error!(
+                WriteBlocked,
+                "[{name}] would lack the settings, mapping or aliases of [{former_name}], its name in release 0.5.0; \
+                 create [{name}] with those that it needs"
+            )
+        }))
     }
 }

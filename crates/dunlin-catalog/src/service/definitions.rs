@@ -16,6 +16,25 @@ impl CatalogState {
     }
 }
 
+impl IndexDescription {
+    /// Whether the index has the settings and the mapping that `templates` give a new one, and no further alias.
+    pub fn matches_templates(&self, templates: &[Arc<Template>]) -> bool {
+        let definitions = templates.iter().map(|template| &template.definition);
+        let mut settings = IndexSettings::default();
+        definitions.clone().for_each(|definition| settings.merge_settings(&definition.settings));
+        let mut actual_settings = self.settings.clone();
+        actual_settings.other.remove(super::retention::OWN_RETENTION_KEY);
+        let template_aliases = definitions.clone().flat_map(|definition| &definition.aliases);
+        let template_aliases = std::collections::BTreeMap::from_iter(
+            template_aliases.map(|(name, alias)| (name.replace("{index}", &self.metadata.name), alias)),
+        );
+        actual_settings == settings
+            && self.is_data_stream == templates.last().is_some_and(|template| template.is_data_stream)
+            && self.aliases.iter().all(|(name, alias)| template_aliases.get(name) == Some(&alias))
+            && self.metadata.mapping == compose_schema(definitions).mapping
+    }
+}
+
 impl IndexSettings {
     /// Elasticsearch checks a data stream's ids only since its last rollover, which can happen at any time.
     pub(super) fn compute_id_window_seconds(&self, is_data_stream: bool) -> Option<u32> {

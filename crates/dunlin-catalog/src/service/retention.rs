@@ -16,7 +16,7 @@ pub(super) const MIN_RETENTION_KEY: &str = "min_retention";
 /// The key of `IndexRecord::get_max_replaced_retention`, while a version is pending.
 pub(super) const REPLACED_RETENTION_KEY: &str = "replaced_retention";
 /// Present if a stream's `index.retention` is known not to be the `data_retention` of a release up to 0.3.0.
-const OWN_RETENTION_KEY: &str = "has_own_retention";
+pub(super) const OWN_RETENTION_KEY: &str = "has_own_retention";
 /// The keys in `IndexSettings::other` that clients can neither read nor reset.
 pub const INTERNAL_SETTING_KEYS: [&str; 4] =
     [DATA_RETENTION_KEY, OWN_RETENTION_KEY, MIN_RETENTION_KEY, REPLACED_RETENTION_KEY];

@@ -66,6 +66,8 @@ async fn write_outcomes() {
         reads_what_rsyslog_does_not_escape,
         treats_an_equal_upsert_as_another_document,
         holds_a_tenant_whose_new_name_lacks_its_former_pipeline,
+        blocks_a_renamed_tenant_until_its_index_is_prepared,
+        blocks_a_renamed_tenant_until_its_key_is_updated,
     );
 }
 
@@ -306,16 +308,17 @@ async fn lifts_the_step_limit_for_a_sender_that_cannot_split(client: Client) {
 async fn separates_tenants(client: Client) {
     let client = client.with_header("x-dunlin-index-prefix", "tenants-");
     let tenants = ["team_a", "team-a", "Team_A", "team(a", "team~a", "team=28a", "team_a-b"];
-    for (tenant, protocol) in
-        tenants.into_iter().flat_map(|tenant| [(tenant, Protocol::Loki), (tenant, Protocol::Otlp)])
-    {
-        send_lines(&client.with_header("x-scope-orgid", tenant), protocol, "", &["api"]).await;
+    for tenant in tenants {
+        let client = client.with_header("x-scope-orgid", tenant);
+        assert_eq!(send_lines(&client, Protocol::Loki, "", &["api"]).await.0, 204, "{tenant}");
     }
     let indexes: Value = client.fetch_json("GET /tenants-*", "").await;
     assert_eq!(list_keys(&indexes).len(), tenants.len());
     for pattern in ["tenants-team_a-*", "tenants-team~a-*", "tenants-=54eam_=41-*"] {
-        assert_eq!(client.count_documents(pattern).await, 2, "{pattern}");
+        assert_eq!(client.count_documents(pattern).await, 1, "{pattern}");
     }
+    send_lines(&client.with_header("x-scope-orgid", "team-a"), Protocol::Otlp, "", &["web"]).await;
+    assert_eq!(client.count_documents("tenants-web").await, 1);
     let long_tenant = client.with_header("x-scope-orgid", &"a".repeat(250));
     assert_eq!(send_lines(&long_tenant, Protocol::Loki, "", &["api"]).await.0, 400);
 }
@@ -339,16 +342,64 @@ async fn holds_a_tenant_whose_new_name_lacks_its_former_pipeline(client: Client)
     };
     put_pipeline(&client, "moved", json!([])).await;
     put_template("moved-former", "moved-team_a-*").await;
-    client.fetch_json("PUT /moved-web", &settings).await;
+    client.fetch_json("PUT /moved-acme-web", &settings).await;
+    client.fetch_json("PUT /_template/moved-generic", json!({"index_patterns": ["moved-*cme-*"]})).await;
     assert_eq!(send_line(Protocol::Loki, "team_a", "api").await, 204);
     assert_eq!(send_line(Protocol::Loki, "team-a", "api").await, 429);
     assert_eq!(send_line(Protocol::Loki, "team-a", "new").await, 429);
-    assert_eq!(send_line(Protocol::Otlp, "acme", "web").await, 429);
+    assert_eq!(send_line(Protocol::Loki, "Acme", "web").await, 429);
     put_template("moved-new", "moved-team~a-*").await;
-    client.fetch_json("PUT /moved-acme-web", "").await;
+    client.fetch_json("PUT /moved-=41cme-web", "").await;
     assert_eq!(send_line(Protocol::Loki, "team-a", "api").await, 204);
-    assert_eq!(send_line(Protocol::Otlp, "acme", "web").await, 200);
+    assert_eq!(send_line(Protocol::Loki, "Acme", "web").await, 204);
     assert_eq!(client.count_documents("moved-*").await, 3);
+}
+
+async fn blocks_a_renamed_tenant_until_its_index_is_prepared(client: Client) {
+    let sender =
+        client.with_header("x-dunlin-index-prefix", "renamed-").with_header("x-scope-orgid", "team-a");
+    let push_line = async |service| send_lines(&sender, Protocol::Loki, "", &[service]).await.0;
+    let template = json!({
+        "index_patterns": ["renamed-team_a-*", "renamed-team~a-*"],
+        "template": {
+            "settings": {"index.retention": "90d"},
+            "mappings": {"properties": {"host": {"type": "keyword"}}},
+            "aliases": {"all-{index}": {}},
+        },
+    });
+    client.fetch_json("PUT /_index_template/renamed", template).await;
+    client.fetch_json("PUT /renamed-team_a-plain", "").await;
+    assert_eq!(push_line("plain").await, 204);
+    put_pipeline(&client, "renamed", json!([])).await;
+    client.fetch_json("PUT /renamed-target", json!({"aliases": {"renamed-team_a-rollover": {}}})).await;
+    assert_eq!(push_line("rollover").await, 429);
+    for (service, definition) in [
+        ("retention", json!({"settings": {"index.retention": "365d"}})),
+        ("policy", json!({"settings": {"index.lifecycle.name": "renamed"}})),
+        ("pipeline", json!({"settings": {"default_pipeline": "renamed"}})),
+        ("alias", json!({"aliases": {"renamed-audit": {}}})),
+        ("mapping", json!({"mappings": {"properties": {"status": {"type": "long"}}}})),
+    ] {
+        client.fetch_json(&format!("PUT /renamed-team_a-{service}"), &definition).await;
+        assert_eq!(push_line(service).await, 429, "{service}");
+        client.fetch_json(&format!("PUT /renamed-team~a-{service}"), &definition).await;
+        assert_eq!(push_line(service).await, 204, "{service}");
+        client.fetch_json(&format!("DELETE /renamed-team~a-{service}"), "").await;
+        assert_eq!(push_line(service).await, 429, "{service} after the deletion");
+    }
+}
+
+async fn blocks_a_renamed_tenant_until_its_key_is_updated(client: Client) {
+    let client = client.with_header("x-dunlin-index-prefix", "granted-");
+    for (pattern, expected_status) in
+        [("granted-team~a-*", 204), ("granted-team_a-*", 429), ("granted-other-*", 403)]
+    {
+        let role = json!({"indices": [{"names": [pattern], "privileges": ["create_doc"]}]});
+        let (sender, _) = create_key(&client, role, json!({})).await;
+        let sender = sender.with_header("x-scope-orgid", "team-a");
+        assert_eq!(send_lines(&sender, Protocol::Loki, "", &["api"]).await.0, expected_status, "{pattern}");
+    }
+    assert_eq!(client.count_documents("granted-*").await, 1);
 }
 
 async fn reads_what_rsyslog_does_not_escape(client: Client) {

@@ -10,15 +10,13 @@ use dunlin_core::Result;
 use http::StatusCode;
 
 use super::conversion::{Conversion, write_converted_body};
-use super::tenants::TenantProtocol;
 use crate::transport::protocol::has_json_body;
 use crate::transport::{Reply, Request};
 
 pub(crate) async fn serve_push(request: &Request<'_>) -> Result<Reply> {
     let is_json = has_json_body(&request.head.headers);
-    let completed = write_converted_body(request, Some(TenantProtocol::Loki), move |body, conversion| {
-        convert_push(&body, is_json, conversion)
-    });
+    let completed =
+        write_converted_body(request, true, move |body, conversion| convert_push(&body, is_json, conversion));
     if let Some(failures) = completed.await?.find_line_failures() {
         return Err(failures.into_error(&[]));
     }

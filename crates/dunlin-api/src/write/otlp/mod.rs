@@ -27,7 +27,6 @@ use super::conversion::{
     write_time_member,
 };
 use super::index_naming::format_index_name;
-use super::tenants::TenantProtocol;
 use super::text::decode_text;
 use crate::transport::protocol::has_json_body;
 use crate::transport::response::get_error_status;
@@ -78,10 +77,9 @@ async fn store_logs(request: &Request<'_>, is_json: bool) -> Result<Option<Parti
             "the OTLP request exceeds the limit of {MAX_EXPORT_BYTES} bytes"
         ));
     }
-    let completed = write_converted_body(request, Some(TenantProtocol::Otlp), move |body, conversion| {
-        convert_logs(body, is_json, conversion)
-    })
-    .await?;
+    let completed =
+        write_converted_body(request, false, move |body, conversion| convert_logs(body, is_json, conversion))
+            .await?;
     match completed.find_line_failures() {
         // Many exporters do not log a partial success.
         Some(failures) if failures.is_request_blocked() => Err(failures.error),
