@@ -13,10 +13,11 @@ Searches read `{"user.email": ...}` and `{"user": {"email": ...}}` as one field.
 | Expand every document before its pipeline | Not built. `db.system` beside `db.system.name` has no nested form, and every line would be rewritten. |
 | Look at dotted keys only in `remove` and `gsub` | Not built. A `rename`, `foreach` or masking `set` before them would still miss. |
 | Let `remove` of `log` also remove `log.level` | Not built. Pipelines for Filebeat remove `log` and `host`, and would lose the fields of ECS loggers. |
-| **Resolve each name against every spelling, in place** | Chosen. A conversion changes each spelling in place, and any other write makes the field nested. |
+| **Resolve each name against every spelling, in place** | Chosen. A write goes to the nested field, as in Elasticsearch, and `set` also overwrites each other spelling. A conversion changes each in place. |
 
 The first version wrote every value at the dotted key, and merged several spellings into an array. An independent model's test showed three redactions that 0.5.0
 made and this missed: a condition and `remove` of a parent did not see the written value, and `gsub` failed on a merged null.
+The second moved each written field to its nested spelling, which hid it from `ctx['event.action']`. So the rule now only adds to what Elasticsearch does.
 
 ## Cost
 

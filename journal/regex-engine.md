@@ -52,3 +52,4 @@ captures nothing inside a lookaround or a repetition. Its texts have no characte
 A literal `{` and an underscore in a group's name are errors in Java. They stay accepted, since they have one reading, and refusing them would stop stored pipelines that work.
 An independent model's test then showed that other refused forms did stop them: after the upgrade, a stored `[[:digit:]]` or `[\w-.]` gave every line a 400.
 So a stored pipeline is compiled with `Strictness::Stored`. It needs no record of its release, since every pattern that is accepted now means the same there.
+`(?i)пароль` ignored case in 0.5.0 and does not in Java, so it is refused now and keeps its meaning when stored. `\h` has two valid meanings, and changes to Java's.

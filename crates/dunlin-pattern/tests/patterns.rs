@@ -135,7 +135,7 @@ fn patterns_have_the_meaning_of_their_dialect() {
         (r"a\h*=\H+", "a \u{a0}=xyz 1", Some("a \u{a0}=xyz")),
         (r"\v+", "a\r\n", Some("\r\n")),
         (r"(?U)\w+", "Zürich", Some("Zürich")),
-        ("(?i)é", "É", None),
+        ("(?i)k", "\u{212a}", None),
         ("(?iu)é", "É", Some("É")),
         (r#"{"a":(?<user_name>1)}"#, r#"{"a":1}"#, Some(r#"{"a":1}"#)),
     ] {
@@ -144,7 +144,7 @@ fn patterns_have_the_meaning_of_their_dialect() {
         assert_eq!(range.map(|range| &text[range]), expected, "{pattern}");
     }
     assert_eq!(extract_grok_values(r"(?i)(?<a>[^\W_]+)", "_Task").unwrap().unwrap(), ["a=Task"]);
-    for pattern in ["a{2}{2}", "a{,2}", "[[:alpha:]]", r"\y", "(?P<a>b)", &"(".repeat(10_000)] {
+    for pattern in ["(?i)é", "a{2}{2}", "a{,2}", "[[:alpha:]]", r"\y", "(?P<a>b)", &"(".repeat(10_000)] {
         assert!(Regex::compile(pattern).is_err(), "{pattern:.20}");
     }
     assert_eq!(

@@ -129,19 +129,23 @@ impl<'a> Document<'a> {
             .collect())
     }
 
-    /// Of several spellings, the most nested one that is not null.
-    pub fn find_value(&mut self, path: Path) -> Result<Option<&Value<'a>>> {
+    /// Of several spellings, selects the most nested one that is not null.
+    pub fn select_spelling<'b>(&mut self, path: Path<'b>) -> Result<Path<'b>> {
         let locations = self.list_locations(path)?;
         let root = &mut self.roots[path.root as usize];
-        let rank_location = |location: &&Location| {
-            (!matches!(root.get_descendant(location), Some(Value::Null)), location.len())
+        let rank_location = |&index: &usize| {
+            (!matches!(root.get_descendant(&locations[index]), Some(Value::Null)), locations[index].len())
         };
-        match locations.iter().max_by_key(rank_location) {
-            Some(location) => {
-                Ok(self.roots[path.root as usize].get_descendant(location).map(|value| &*value))
-            }
-            None => self.find_nested_value(path),
+        Ok(Path { spelling: path.spelling.or((0..locations.len()).max_by_key(rank_location)), ..path })
+    }
+
+    pub fn find_value(&mut self, path: Path) -> Result<Option<&Value<'a>>> {
+        let path = self.select_spelling(path)?;
+        if path.spelling.is_none() {
+            return self.find_nested_value(path);
         }
+        let (location, root) = (self.list_locations(path)?.pop(), &mut self.roots[path.root as usize]);
+        Ok(location.and_then(|location| root.get_descendant(&location)).map(|value| &*value))
     }
 
     /// Whether a value that is no object lies above `path`, at a name of over `min_length` bytes.
@@ -190,39 +194,35 @@ impl<'a> Document<'a> {
         Ok(store_text(self.arena, text))
     }
 
-    /// Creates the missing objects above `path`.
+    /// Sets the spelling that `path` selects, or else the nested one, with the missing objects above it.
     pub fn set_value(&mut self, path: Path<'a>, value: Value<'a>) -> Result<()> {
+        match path.spelling {
+            Some(_) => self.set_spellings(path, value),
+            None => self.insert_value(path, value, Insertion::Replace),
+        }
+    }
+
+    /// As [`Self::set_value`], and also overwrites the other spellings, whose values a `set` may be meant to hide.
+    pub fn set_spellings(&mut self, path: Path<'a>, value: Value<'a>) -> Result<()> {
+        let locations = self.list_locations(path)?;
+        for location in &locations {
+            let (byte_count, depth) = value.measure_size();
+            self.record_addition(byte_count)?;
+            if depth + location.len() > MAX_DOCUMENT_DEPTH {
+                return Err(create_depth_error());
+            }
+            let target = self.roots[path.root as usize].get_descendant(location);
+            let is_changed = target.is_some_and(|target| Insertion::Replace.apply_to(target, value.clone()));
+            self.is_source_changed |= is_changed && path.root == Root::Source;
+        }
+        if !locations.is_empty() && (path.spelling.is_some() || self.has_scalar_parent(path, 0)?) {
+            return Ok(());
+        }
         self.insert_value(path, value, Insertion::Replace)
     }
 
-    /// A field with other spellings becomes nested if it can, since conditions and the names of its parents reach only that.
-    pub fn insert_value(&mut self, path: Path<'a>, value: Value<'a>, insertion: Insertion) -> Result<()> {
-        let Some(location) = self.list_locations(path)?.pop() else {
-            return self.insert_nested_value(path, value, insertion);
-        };
-        if path.spelling.is_none() && !self.has_scalar_parent(path, 0)? {
-            let mut merged_value = self.remove_value(path)?.unwrap_or_default();
-            insertion.apply_to(&mut merged_value, value);
-            return self.insert_nested_value(path, merged_value, Insertion::Replace);
-        }
-        let (byte_count, depth) = value.measure_size();
-        self.record_addition(byte_count)?;
-        if depth + location.len() > MAX_DOCUMENT_DEPTH {
-            return Err(create_depth_error());
-        }
-        let target = self.roots[path.root as usize].get_descendant(&location);
-        let is_changed = target.is_some_and(|target| insertion.apply_to(target, value));
-        self.is_source_changed |= is_changed && path.root == Root::Source;
-        Ok(())
-    }
-
     /// Each period of `path` separates two keys.
-    pub fn insert_nested_value(
-        &mut self,
-        path: Path<'a>,
-        value: Value<'a>,
-        insertion: Insertion,
-    ) -> Result<()> {
+    pub fn insert_value(&mut self, path: Path<'a>, value: Value<'a>, insertion: Insertion) -> Result<()> {
         let (byte_count, mut depth) = value.measure_size();
         self.record_addition(byte_count + path.keys.len() + size_of::<Value>())?;
         if path.keys.is_empty() {
@@ -248,19 +248,15 @@ impl<'a> Document<'a> {
         Ok(())
     }
 
-    /// The values of several spellings are merged, as those of a repeated key are.
+    /// Removes every spelling, unless `path` selects one.
     pub fn remove_value(&mut self, path: Path) -> Result<Option<Value<'a>>> {
         let (locations, root) = (self.list_locations(path)?, &mut self.roots[path.root as usize]);
         // From the end, so that no removal moves another location.
         let mut values =
             Vec::from_iter(locations.iter().rev().filter_map(|location| root.remove_descendant(location)));
-        if let Some(mut merged_value) = values.pop() {
+        if let Some(value) = values.pop() {
             self.is_source_changed |= path.root == Root::Source;
-            for value in values.into_iter().rev() {
-                self.budget.charge_steps(merged_value.count_children() * (1 + value.count_children()))?;
-                merged_value.merge_with(value, &Value::append_values)?;
-            }
-            return Ok(Some(merged_value));
+            return Ok(Some(value));
         }
         match path.keys.rsplit_once('.') {
             Some((keys, key)) => self.remove_child(path.root, Some(Path { keys, ..path }), key),

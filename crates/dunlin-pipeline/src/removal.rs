@@ -25,8 +25,8 @@ pub(crate) struct Removals {
 #[derive(Default)]
 struct AffectedFields {
     has_any_field: bool,
-    /// The last key of each field.
-    keys: Vec<String>,
+    /// For each field, the keys that a line must have to be affected.
+    keys: Vec<Vec<String>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,7 +43,7 @@ impl AffectedFields {
             Some(path) if path.root == Root::Source => {
                 // Below the root, a number may select an array's element.
                 let keys = path.list_keys().filter(|key| key.parse::<usize>().is_err());
-                self.keys.extend(keys.last().or(path.list_keys().next()).map(str::to_owned));
+                self.keys.extend(keys.last().or(path.list_keys().next()).map(|key| vec![key.to_owned()]));
             }
             // Another `_index` has other pipelines.
             _ => self.has_any_field = true,
@@ -56,7 +56,8 @@ impl AffectedFields {
 
     fn affects_line(&self, line: &LineKeys) -> bool {
         // `message` holds a line that has no keys.
-        self.has_any_field || self.keys.iter().any(|key| key == "message" || line.may_have_key(key))
+        self.has_any_field
+            || self.keys.iter().any(|keys| keys.iter().all(|key| key == "message" || line.may_have_key(key)))
     }
 }
 
@@ -68,6 +69,17 @@ impl Removals {
 
     pub fn record_overwrite(&mut self, name: Option<&str>) {
         self.overwritten.add_field(name);
+    }
+
+    /// For a `target_field`, whose last key is often that of its source, as in `level` and `log.level`.
+    pub fn record_target(&mut self, name: Option<&str>) {
+        match name.map(Path::parse).filter(|path| path.root == Root::Source && path.keys.contains('.')) {
+            Some(path) => {
+                let keys = path.list_keys().filter(|key| key.parse::<usize>().is_err());
+                self.overwritten.keys.push(keys.map(str::to_owned).collect());
+            }
+            None => self.record_overwrite(name),
+        }
     }
 
     pub fn record_call(&mut self, name: Option<&str>, may_be_missing: bool) {

@@ -354,7 +354,7 @@ impl<'a> Execution<'a> {
             Operation::Transform(transform)
                 if self.kind == DocumentKind::Failed
                     && document.is_condition_assumed
-                    && !matches!(processor.type_name.as_str(), "remove" | "gsub") =>
+                    && processor.type_name != "remove" =>
             {
                 let is_source_changed = std::mem::take(&mut document.is_source_changed);
                 if transform.transform_document(document).is_err() || document.is_source_changed {
@@ -423,10 +423,19 @@ impl<'a> Execution<'a> {
         if spellings.is_empty() {
             return self.visit_collection(path, collection, processors);
         }
-        spellings.into_iter().try_for_each(|path| match self.document.copy_value(path)? {
-            None | Some(Value::Null) => Ok(()),
-            Some(collection) => self.visit_collection(path, collection, processors),
-        })
+        // A failure in one spelling must not skip the redaction of another.
+        let mut result = Ok(());
+        for path in spellings {
+            if let Some(collection) = self.document.copy_value(path)?.filter(|value| *value != Value::Null) {
+                match self.visit_collection(path, collection, processors) {
+                    Err(Interruption::Failure(error, _)) if is_catchable(&error) => {
+                        result = Err(error.into())
+                    }
+                    other_result => other_result?,
+                }
+            }
+        }
+        result
     }
 
     fn visit_collection(

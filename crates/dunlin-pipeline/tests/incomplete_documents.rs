@@ -94,6 +94,21 @@ fn failed_line_keeps_the_text_that_its_redactions_leave() {
         (json!([grok]), r#"{"st\u0061tus":"secret"}"#, ""),
         (json!([parse_json, hide_token]), r#"{"body":"{'t\\u006fken': 'secret'}"}"#, ""),
         (json!([grok]), line, line),
+        (
+            json!([grok, {"lowercase": {"field": "level", "target_field": "log.level"}}]),
+            r#"{"level":"A"}"#,
+            r#"{"level":"A"}"#,
+        ),
+        (
+            json!([grok, {"lowercase": {"field": "a", "target_field": "log.level"}}]),
+            r#"{"log":{"level":"secret"}}"#,
+            "",
+        ),
+        (
+            json!([grok, {"gsub": {"field": "message", "pattern": "e", "replacement": "", "if": "ctx.status == '401'"}}, redact("message")]),
+            line,
+            "",
+        ),
         (json!([grok, {"remove": {"field": "554"}}]), r#"{"554":"secret"}"#, "{}"),
         (json!([grok, {"set": {"field": "554", "value": "-"}}]), r#"{"554":"secret"}"#, ""),
         (

@@ -137,10 +137,30 @@ fn redactions_reach_every_value_that_they_name() {
             r#"{"a":1,"a.b":"secret"}"#,
             r#"{"a":1,"a.b":"*"}"#,
         ),
-        (&json!({"append": {"field": "a.b", "value": 2}}), r#"{"a.b":1}"#, r#"{"a":{"b":[1,2]}}"#),
+        (&json!({"append": {"field": "a.b", "value": 2}}), r#"{"a.b":1}"#, r#"{"a.b":1,"a":{"b":[2]}}"#),
         (&mask_secret, r#"{"a": {"b": {"c": "caf\u00e9"}}, "d": 1, "d": 2}"#, ""),
-        (&json!({"set": {"field": "a.b", "value": "*"}}), r#"{"a.b":"secret"}"#, r#"{"a":{"b":"*"}}"#),
-        (&json!({"set": {"field": "a.b", "value": 2, "override": false}}), r#"{"a.b":1}"#, ""),
+        (
+            &json!({"set": {"field": "a.b", "value": "*"}}),
+            r#"{"a.b":"secret"}"#,
+            r#"{"a.b":"*","a":{"b":"*"}}"#,
+        ),
+        (
+            &json!({"set": {"field": "a.b", "value": 2, "override": false}}),
+            r#"{"a.b":1}"#,
+            r#"{"a.b":1,"a":{"b":2}}"#,
+        ),
+        (
+            &json!({"rename": {"field": "a.b", "target_field": "c"}}),
+            r#"{"a.b":null,"a":{"b":1}}"#,
+            r#"{"a.b":null,"a":{},"c":1}"#,
+        ),
+        (
+            &json!({"trim": {"field": "c", "target_field": "a.b"}}),
+            r#"{"a.b":1,"c":"d"}"#,
+            r#"{"a.b":1,"c":"d","a":{"b":"d"}}"#,
+        ),
+        (&json!({"json": {"field": "a.b"}}), r#"{"a.b":"[1]"}"#, r#"{"a.b":[1]}"#),
+        (&remove_in_elements, r#"{"a.b":"none","a":{"b":[{"c":1}]}}"#, r#"{"a.b":"none","a":{"b":[{}]}}"#),
         (&json!({"rename": {"field": "a.b", "target_field": "a.c"}}), r#"{"a.b":1}"#, r#"{"a":{"c":1}}"#),
         (&remove_in_elements, r#"{"a.b":[{"c":"secret"},{"d":1}]}"#, r#"{"a.b":[{},{"d":1}]}"#),
         (
@@ -175,7 +195,7 @@ fn processor_does_not_catch_the_error_of_its_own_condition() {
 
 #[test]
 fn stored_pipeline_keeps_the_patterns_that_are_now_refused() {
-    let substitutions = ["[[:digit:]]", "(?P<a.b>1)", "1{,2}(?#c)", r"\p{Greek}"]
+    let substitutions = ["[[:digit:]]", "(?i)É", "(?P<a.b>1)", "1{,2}(?#c)", r"\p{Greek}"]
         .map(|pattern| json!({"gsub": {"field": "a", "pattern": pattern, "replacement": ""}}));
     let extractions = [r"[\w-.]", r"\pL", r"\u00e9", r"[\x80-\xff]", r"\Q.\E"]
         .map(|pattern| json!({"grok": {"field": "a", "patterns": [pattern]}}));

@@ -160,10 +160,8 @@ def test_pattern_behaves_as_in_opensearch_or_is_refused(
         pattern = generator.generate_pattern()
         processor = create_processor(name, pattern, generator.group_count)
         # Joni, which runs grok, misses an empty match at the end of a text that ends with a multibyte character.
-        # It also drops the other characters from a nested class such as [[^\D]], and can take ſ for s beside \w.
-        is_ascii = name == "grok" and re.search(
-            r"(?i:\\z)|\[.*\[\^|\(\?[mx]*i.*\[.*\\[wWdDsShH]", pattern, re.DOTALL
-        )
+        # It also drops the other characters from a nested class such as [[^\D]].
+        is_ascii = name == "grok" and re.search(r"(?i:\\z)|\[(?:[^\]]|\\\]|:\])*\[\^", pattern)
         characters = [character for character in CHARACTERS if character.isascii() or not is_ascii]
         texts = ["".join(choices.choices(characters, k=choices.randint(0, 10))) for _ in range(TEXT_COUNT)]
         actual, expected = (simulate_processor(server, processor, texts) for server in servers)

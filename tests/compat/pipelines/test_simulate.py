@@ -61,15 +61,19 @@ def simulate_case(server: Server, case: Case, parameters: str) -> list[str]:
 
 
 def simulate_reference(server: Server, case: Case, parameters: str) -> list[str]:
-    """Dunlin reads the key `f.g` as OpenSearch reads the nested field. It creates no empty parent, and keeps an unchanged key."""
+    """Dunlin reads the key `f.g` as OpenSearch reads the nested field. It leaves no empty parent, and `set` changes both."""
     name = get_processor_name(case)
     results = simulate_case(server, case, parameters)
     options = case[0]["processors"][0][name]
     if name in ("remove", "rename", "set") and options.get("field") == "f.g" and {"f.g": 1} in case[1]:
-        (text,) = simulate_case(server, (case[0], [{"f": {"g": 1}}]), parameters)
-        result = json.loads(text.replace('{"f": {"g": 1}}', '{"f.g": 1}'))
-        if result["doc"]["_source"].get("f") == {}:
-            del result["doc"]["_source"]["f"]
+        if name == "set":
+            result = json.loads(results[case[1].index({"f.g": 1})])
+            if options.get("override", True):
+                result["doc"]["_source"]["f.g"] = result["doc"]["_source"]["f"]["g"]
+        else:
+            result = json.loads(simulate_case(server, (case[0], [{"f": {"g": 1}}]), parameters)[0])
+            if result["doc"]["_source"].get("f") == {}:
+                del result["doc"]["_source"]["f"]
         results[case[1].index({"f.g": 1})] = json.dumps(result, sort_keys=True)
     return results
 

@@ -82,8 +82,12 @@ impl Transform for Set {
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
         let path = self.field.resolve_path(document)?;
-        let earlier = document.find_value(path)?;
-        let has_target = earlier.is_some();
+        let has_target = document.find_value(path)?.is_some();
+        let earlier = if document.is_partial {
+            document.find_value(path)?
+        } else {
+            document.find_nested_value(path)?
+        };
         if !self.overrides && earlier.is_some_and(|earlier| *earlier != Value::Null) {
             return Ok(());
         }
@@ -104,6 +108,7 @@ impl Transform for Set {
         }
         match self.value.compute_value(document, self.ignores_empty_value)?.unwrap_or_default() {
             Value::Null | Value::String("") if self.ignores_empty_value => Ok(()),
+            value if self.overrides => document.set_spellings(path, value),
             value => document.set_value(path, value),
         }
     }
@@ -237,13 +242,14 @@ impl Transform for Rename {
         match document.copy_value(path)? {
             None if self.source.ignores_missing || document.is_partial => return Ok(()),
             None => return Err(create_field_error(path, "is missing")),
-            Some(_) if !self.overrides && document.find_value(target)?.is_some() => {
+            Some(_) if !self.overrides && document.find_nested_value(target)?.is_some() => {
                 return Err(create_field_error(target, "already exists"));
             }
             Some(_) => {}
         }
         // The target may be below the source, so the source is removed first, and restored after a failure.
-        let value = document.remove_value(path)?.unwrap_or_default();
+        let source = document.select_spelling(path)?;
+        let value = document.remove_value(source)?.unwrap_or_default();
         document
             .set_value(target, value.clone())
             .or_else(|error| document.set_value(path, value).and(Err(error)))
@@ -306,7 +312,7 @@ impl Transform for DotExpander {
             }
             let value = document.remove_child(root, parent, key)?.unwrap_or_default();
             let insertion = if self.overrides { Insertion::Replace } else { Insertion::Append };
-            document.insert_nested_value(path, value, insertion)?;
+            document.insert_value(path, value, insertion)?;
         }
         result
     }

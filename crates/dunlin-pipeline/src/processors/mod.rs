@@ -167,13 +167,20 @@ impl FieldPair {
     /// A result in place of the source keeps its text, and a new `@timestamp` hides none.
     fn record_overwrite(&self, removals: &mut Removals) {
         let target = self.target.get_literal();
-        if target.is_none() || (target != self.source.name.get_literal() && target != Some("@timestamp")) {
-            removals.record_overwrite(target);
+        let ends_source = |target: &str| {
+            let parent = self.source.name.get_literal().and_then(|source| source.strip_suffix(target));
+            parent.is_some_and(|parent| parent.is_empty() || parent.ends_with('.'))
+        };
+        if target.is_none_or(|target| !ends_source(target) && target != "@timestamp") {
+            removals.record_target(target);
         }
     }
 
     fn set_target<'a>(&'a self, document: &mut Document<'a>, value: Value<'a>) -> Result<()> {
-        let path = self.target.resolve_path(document)?;
+        let mut path = self.target.resolve_path(document)?;
+        if self.target.get_template().get_source() == self.source.name.get_template().get_source() {
+            path = document.select_spelling(path)?;
+        }
         document.set_value(path, value)
     }
 

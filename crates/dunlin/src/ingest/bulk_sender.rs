@@ -167,6 +167,8 @@ impl<'a> BulkSender<'a> {
                 let (items, has_failed) =
                     self.send_documents(&write_index, &mut route_pin, &bulk.documents).await?;
                 is_retry |= has_failed;
+                // The API key may cover only this name, and not the index behind it.
+                bulk.index_names.insert(write_index.name.clone());
                 for (document, BulkItem { create }) in bulk.documents.drain(..items.len()).zip(items) {
                     let has_own_id = || create.id == Some(format!("{}-{}", self.id_prefix, document.0));
                     match create.error {

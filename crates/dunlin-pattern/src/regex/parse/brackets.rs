@@ -12,7 +12,7 @@ use crate::regex::named_classes::{find_posix_class, parse_definition};
 impl<'a> Parser<'a> {
     /// Follows the opening bracket.
     pub(super) fn parse_brackets(&mut self) -> Result<ClassUnicode> {
-        self.has_ascii_class = false;
+        self.unicode_members.clear();
         self.parse_nested_brackets(true)
     }
 
@@ -25,12 +25,10 @@ impl<'a> Parser<'a> {
         self.take_character()?;
         // Java ignores case in each member, and grok in the whole class.
         if is_outermost && self.dialect == Dialect::Grok {
-            let folding = self.get_folding();
-            set = if self.has_ascii_class {
-                folding.expand_set_apart_from_ascii(set)
-            } else {
-                folding.expand_set(set)
-            };
+            let mut members = ClassUnicode::new(std::mem::take(&mut self.unicode_members));
+            members.intersect(&set);
+            set = self.get_folding().expand_set_apart_from_ascii(set);
+            set.union(&self.get_folding().expand_set(members));
         }
         if is_negated {
             set.negate();
@@ -47,7 +45,13 @@ impl<'a> Parser<'a> {
             if !is_first_operand && self.rest.starts_with('&') {
                 return Err(self.create_unsupported_error("an unescaped [&] after [&&]"));
             }
+            let is_unicode = match self.rest.as_bytes() {
+                [b'\\', letter, ..] => !b"dhsw".contains(&letter.to_ascii_lowercase()),
+                [b'[', next, ..] => *next == b':',
+                _ => true,
+            };
             let member = self.parse_member()?;
+            self.unicode_members.extend(member.iter().filter(|_| is_unicode));
             ranges.extend(self.charge_set(member)?.iter());
             member_count += 1;
         }
@@ -88,7 +92,9 @@ impl<'a> Parser<'a> {
 
     fn parse_member(&mut self) -> Result<ClassUnicode> {
         let is_java = self.dialect == Dialect::Java;
-        let folding = if is_java { self.get_folding() } else { CaseFolding::None };
+        let choose_folding = |parser: &Self, character| {
+            if is_java { parser.choose_folding(character) } else { Ok(CaseFolding::None) }
+        };
         let start = match self.take_prefix("[") {
             true if let Some(set) = self.parse_posix_class()? => Escape::Set(set),
             true => Escape::Set(self.run_nested(|parser| parser.parse_nested_brackets(false))?),
@@ -102,7 +108,9 @@ impl<'a> Parser<'a> {
         });
         let first = match start {
             Escape::Character(first) if is_range => first,
-            Escape::Character(character) => return Ok(folding.expand_character(character)),
+            Escape::Character(character) => {
+                return Ok(choose_folding(self, character)?.expand_character(character));
+            }
             Escape::Set(_) if is_range && !is_java && !self.is_stored => {
                 return Err(self.create_error("a range starts with a class"));
             }
@@ -113,7 +121,9 @@ impl<'a> Parser<'a> {
             return Err(self.create_unsupported_error("a range that ends with an unescaped bracket"));
         }
         match self.parse_range_end()? {
-            Escape::Character(last) if first <= last => Ok(folding.expand_set(create_range(first, last))),
+            Escape::Character(last) if first <= last => {
+                Ok(choose_folding(self, first)?.expand_set(create_range(first, last)))
+            }
             _ => Err(self.create_error("the range is invalid")),
         }
     }

@@ -102,7 +102,6 @@ impl Parser<'_> {
             _ if let Some(mut set) =
                 find_escape_class(letter.to_ascii_lowercase(), self.dialect, self.flags) =>
             {
-                self.has_ascii_class = true;
                 if letter.is_ascii_uppercase() {
                     set.negate();
                 }

@@ -53,8 +53,8 @@ struct Parser<'a> {
     are_groups_closed: Vec<bool>,
     group_numbers: HashMap<String, usize>,
     has_backreference: bool,
-    /// Whether the present class has an escape such as `\w`, which is defined for ASCII.
-    has_ascii_class: bool,
+    /// The members of the present class, without those of escapes such as `\w`, which are defined for ASCII.
+    unicode_members: Vec<ClassUnicodeRange>,
     /// By their ranges.
     classes: HashMap<Vec<(char, char)>, Arc<CharacterClass>>,
     class_bytes: usize,
@@ -78,7 +78,7 @@ pub(super) fn parse_pattern(
         are_groups_closed: Vec::new(),
         group_numbers: HashMap::default(),
         has_backreference: false,
-        has_ascii_class: false,
+        unicode_members: Vec::new(),
         classes: HashMap::default(),
         class_bytes: 0,
         set_bytes: 0,
@@ -147,6 +147,20 @@ impl<'a> Parser<'a> {
         }
     }
 
+    /// Without the flag `u`, Java would match only one case of a letter beyond ASCII, which no pattern intends.
+    fn choose_folding(&self, character: char) -> Result<CaseFolding> {
+        let has_other_case = || {
+            !character.is_ascii() && CaseFolding::JavaUnicode.expand_character(character).literal().is_none()
+        };
+        match self.get_folding() {
+            CaseFolding::Ascii if has_other_case() && self.is_stored => Ok(CaseFolding::JavaUnicode),
+            CaseFolding::Ascii if has_other_case() => Err(self.create_unsupported_error(format_args!(
+                "the letter [{character}] under the flag [i] without [u]"
+            ))),
+            folding => Ok(folding),
+        }
+    }
+
     fn skip_comments(&mut self) -> Result<()> {
         loop {
             if self.flags.has_comments {
@@ -192,7 +206,7 @@ impl<'a> Parser<'a> {
     }
 
     fn create_literal(&mut self, character: char) -> Result<Expression> {
-        match self.get_folding().expand_character(character) {
+        match self.choose_folding(character)?.expand_character(character) {
             set if set.literal().is_some() => Ok(Expression::Literal(character)),
             set => self.create_class(set),
         }
