@@ -343,7 +343,7 @@ async fn holds_a_tenant_whose_new_name_lacks_its_former_pipeline(client: Client)
     put_pipeline(&client, "moved", json!([])).await;
     put_template("moved-former", "moved-team_a-*").await;
     client.fetch_json("PUT /moved-acme-web", &settings).await;
-    client.fetch_json("PUT /_template/moved-generic", json!({"index_patterns": ["moved-*cme-*"]})).await;
+    client.fetch_json("PUT /_template/moved-generic", json!({"index_patterns": ["moved-*1cme-*"]})).await;
     assert_eq!(send_line(Protocol::Loki, "team_a", "api").await, 204);
     assert_eq!(send_line(Protocol::Loki, "team-a", "api").await, 429);
     assert_eq!(send_line(Protocol::Loki, "team-a", "new").await, 429);
