@@ -6,6 +6,8 @@ import json
 import random
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -221,3 +223,21 @@ def test_indexes_share_the_filter_of_their_alias(tenants: Tenants) -> None:
         clauses = [{"terms": {"host": hosts}}] + [{"wildcard": {"_index": pattern}}] * (pattern != "*")
         client.fetch_json(f"PUT /team-*/_alias/{name}", {"filter": {"bool": {"filter": clauses}}})
         assert client.fetch_json(f"GET /{name}/_count")["count"] == expected_count
+
+
+def test_updates_of_several_shards_exceed_the_share_together(tmp_path: Path) -> None:
+    with Cluster(tmp_path, variables={"DUNLIN_MEMORY_LIMIT_MB": "1024"}) as cluster:
+        cluster.start_blob_service()
+        _, indexer = cluster.start_nodes("coordinator", "indexer")
+        client, body = cluster.create_client(indexer), json.dumps({"text": " " * 8_000_000})
+        client.fetch_json("PUT /wide", {"settings": {"number_of_shards": 8}})
+        for number in range(32):
+            store_document = partial(client.send_request, f"PUT /wide/_doc/{number}", body)
+            wait_until(partial(lambda send: send().status != 429, store_document), "the document is stored")
+        # The documents are then only in segments.
+        cluster.stop_nodes([indexer])
+        client = cluster.create_client(cluster.start_nodes("indexer")[0])
+        client.wait_for_success("GET /_cluster/health?wait_for_status=green")
+        updates = (format_bulk({"update": {"_id": str(n)}}, {"doc": {"n": n}}) for n in range(32))
+        items = client.fetch_json("POST /wide/_bulk", "".join(updates))["items"]
+        assert {item["update"]["status"] for item in items} <= {200, 429}, items

@@ -78,6 +78,8 @@ pub(crate) struct Node {
     /// By a hash of the index. A batch holds one from its first merge outside the shard's lock until it is logged, so
     /// that concurrent updates of a large document do not void each other's merges.
     pub update_locks: [tokio::sync::Mutex<()>; 256],
+    /// For the stored sources that updates read. In the node's budget they would leave no room for their own merges.
+    pub source_budget: Arc<dunlin_core::MemoryBudget>,
     /// Gets of large sources begin one at a time.
     pub large_get_queue: tokio::sync::Mutex<()>,
     /// By a hash of the index, so that a segment that cannot be read delays no other index. One permit per id of a batch.
@@ -142,6 +144,7 @@ impl Node {
             id_read_permits: Semaphore::new(MAX_READ_ID_COUNT as usize),
             warming_permits: Semaphore::new(config.max_merge_bytes as usize / 2),
             upload_limiter: UploadLimiter::new(environment),
+            source_budget: dunlin_core::MemoryBudget::new(environment.get_memory_budget().get_capacity() / 2),
             large_get_queue: Default::default(),
             update_locks: std::array::from_fn(|_| Default::default()),
             lookup_permits: std::array::from_fn(|_| {

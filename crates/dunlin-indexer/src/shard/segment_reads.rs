@@ -26,6 +26,8 @@ const CONCURRENT_SEGMENT_COUNT: usize = 64;
 const MIN_UNLOADED_IDS_PER_GET: u64 = 1 << 20;
 /// A write's look-up reads this many estimated bytes of sources. The others are read for the record that needs them.
 const MAX_UPDATE_SOURCE_BYTES: u64 = 64 << 20;
+/// A source's compressed chunks are held while it is decoded.
+const SOURCE_COPY_COUNT: usize = 2;
 const MAX_INLINE_SOURCE_BYTES: u64 = 1 << 20;
 
 /// The estimated bytes of the sources that a write reads, and their reservation.
@@ -35,14 +37,18 @@ struct SourceCharge<'a> {
 }
 
 impl SourceCharge<'_> {
-    /// Returns whether a source of `byte_count` bytes is read, since the earlier ones have less than `max_bytes`.
-    fn admit_source(&self, byte_count: u64, max_bytes: u64) -> Result<bool> {
+    /// Returns whether a source of `byte_count` bytes is read before the record that needs it.
+    fn admit_early_source(&self, byte_count: u64) -> bool {
         let earlier_bytes = self.byte_count.fetch_add(byte_count, Ordering::Relaxed);
-        if let Some(memory) = self.memory.filter(|_| earlier_bytes < max_bytes) {
-            // Its compressed chunks are held while it is decoded.
-            memory.admit_bytes(2 * (earlier_bytes + byte_count) as usize)?;
-        }
-        Ok(earlier_bytes < max_bytes)
+        let total_bytes = SOURCE_COPY_COUNT * (earlier_bytes + byte_count) as usize;
+        earlier_bytes < MAX_UPDATE_SOURCE_BYTES
+            && self.memory.is_none_or(|memory| memory.grow_to(total_bytes).is_ok())
+    }
+
+    /// Fails only while other requests hold the budget.
+    fn admit_needed_sources(&self, byte_count: u64) -> Result<()> {
+        let total_bytes = self.byte_count.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
+        self.memory.map_or(Ok(()), |memory| memory.admit_bytes(SOURCE_COPY_COUNT * total_bytes as usize))
     }
 }
 
@@ -134,7 +140,7 @@ impl Shard {
                     (self.node.segments.open_segment(&segment.entry).await?, Vec::from_iter(rows));
                 let byte_count =
                     segment.run_read(|reader, _| Ok(reader.estimate_source_bytes(&rows))).await?;
-                sources.admit_source(byte_count, u64::MAX)?;
+                sources.admit_needed_sources(byte_count)?;
                 segment.run_read(|reader, source| self.decode_rows(reader, source, &rows)).await
             });
         let reads = stream::iter(Vec::from_iter(reads)).buffer_unordered(CONCURRENT_SEGMENT_COUNT);
@@ -207,7 +213,7 @@ impl Shard {
         let (mut source_rows, mut unread_source_bytes) = (Vec::new(), HashMap::default());
         for &row in row_numbers.iter().filter(|row| updated_rows.contains(row)) {
             let byte_count = segment.run_read(|reader, _| Ok(reader.estimate_source_bytes(&[row]))).await?;
-            if sources.admit_source(byte_count, MAX_UPDATE_SOURCE_BYTES)? {
+            if sources.admit_early_source(byte_count) {
                 source_rows.push(row);
             } else {
                 unread_source_bytes.insert(row, byte_count as usize);

@@ -300,7 +300,7 @@ impl Shard {
         lookups.updated_hashes =
             updates.map(|operation| hash_client_id(get_operation_id(batch, operation))).collect();
         lookups.windows = self.list_id_windows(batch);
-        let (budget, tenant) = (self.node.environment.get_memory_budget(), batch.tenant.unwrap_or_default());
+        let (budget, tenant) = (&self.node.source_budget, batch.tenant.unwrap_or_default());
         lookups.source_memory =
             updated_index.map(|_| Arc::new([(); 2].map(|()| budget.create_reservation(tenant))));
         Ok((lookups, updated_index))
