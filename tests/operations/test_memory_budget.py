@@ -237,7 +237,7 @@ def test_updates_of_several_shards_exceed_the_share_together(tmp_path: Path) -> 
         # The documents are then only in segments.
         cluster.stop_nodes([indexer])
         client = cluster.create_client(cluster.start_nodes("indexer")[0])
-        client.wait_for_success("GET /_cluster/health?wait_for_status=green")
+        client.wait_for_success("POST /wide/_refresh")
         updates = (format_bulk({"update": {"_id": str(n)}}, {"doc": {"n": n}}) for n in range(32))
         items = client.fetch_json("POST /wide/_bulk", "".join(updates))["items"]
         assert {item["update"]["status"] for item in items} <= {200, 429}, items
