@@ -45,12 +45,11 @@ impl<'a> Parser<'a> {
             if !is_first_operand && self.rest.starts_with('&') {
                 return Err(self.create_unsupported_error("an unescaped [&] after [&&]"));
             }
-            let is_unicode = match self.rest.as_bytes() {
-                [b'\\', letter, ..] => !b"dhsw".contains(&letter.to_ascii_lowercase()),
-                [b'[', next, ..] => *next == b':',
-                _ => true,
+            let (start, member) = (self.rest, self.parse_member()?);
+            let is_unicode = match start[..start.len() - self.rest.len()].to_ascii_lowercase().as_str() {
+                r"\d" | r"\h" | r"\s" | r"\w" | r"\p{ascii}" | "[:ascii:]" | "[:^ascii:]" => false,
+                text => !text.starts_with('[') || text.starts_with("[:"),
             };
-            let member = self.parse_member()?;
             self.unicode_members.extend(member.iter().filter(|_| is_unicode));
             ranges.extend(self.charge_set(member)?.iter());
             member_count += 1;

@@ -149,8 +149,8 @@ impl Parser<'_> {
         let mut set =
             set.ok_or_else(|| self.create_unsupported_error(format_args!(r"the class [\p{{{name:.100}}}]")))?;
         // In brackets, grok ignores case in the whole class.
-        if self.dialect == Dialect::Grok && !is_in_brackets {
-            set = self.get_folding().expand_set_apart_from_ascii(set);
+        if self.dialect == Dialect::Grok && !is_in_brackets && !name.eq_ignore_ascii_case("ascii") {
+            set = self.get_folding().expand_set(set);
         }
         if is_negated {
             set.negate();
