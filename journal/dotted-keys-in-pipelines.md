@@ -18,6 +18,7 @@ Searches read `{"user.email": ...}` and `{"user": {"email": ...}}` as one field.
 The first version wrote every value at the dotted key, and merged several spellings into an array. An independent model's test showed three redactions that 0.5.0
 made and this missed: a condition and `remove` of a parent did not see the written value, and `gsub` failed on a merged null.
 The second moved each written field to its nested spelling, which hid it from `ctx['event.action']`. So the rule now only adds to what Elasticsearch does.
+The third let a `grok` that replaces its own field read the dotted key and write the nested one, which kept the secret. A write now replaces a spelling that the pipeline has read.
 
 ## Cost
 

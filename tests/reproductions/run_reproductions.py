@@ -7,6 +7,8 @@ Comments in a script say how it is judged and run:
     # Expected failure: always              The bug is open. A pass fails the run, so that this line is removed.
     # Expected failure: depends on timing   The bug is open, and need not show in every run. The script runs only
                                             when it is named, and then fails if the bug shows.
+    # Expected failure: needs an earlier release
+                                            Likewise, since the script needs a binary that CI does not build.
     # Duration: 420 s                       Longer scripts start first.
     # Cores: exclusive                      The script has a limit on latency. It runs first, and shares no core.
     # Variants: --first --second            The script also runs with each of these arguments.
@@ -47,6 +49,7 @@ OUTCOMES = {
     None: {0: "passed"},
     "always": {1: "expected failure"},
     "depends on timing": {0: "passed"},
+    "needs an earlier release": {0: "passed"},
 }
 
 
@@ -139,7 +142,7 @@ def select_reproductions(options: argparse.Namespace) -> list[Reproduction]:
         for path in paths
         for reproduction in read_reproductions(path, options.control)
         if options.cores in (None, "exclusive" if reproduction.has_exclusive_cores else "shared")
-        and (options.names or options.control or reproduction.expected_failure != "depends on timing")
+        and (options.names or options.control or reproduction.expected_failure in (None, "always"))
     ]
     return sorted(reproductions, key=lambda reproduction: -reproduction.duration_seconds)
 

@@ -38,6 +38,8 @@ pub(crate) struct Document<'a> {
     pub is_condition_assumed: bool,
     /// The fields of a partial document whose value a skipped `set` or `append` would have copied.
     pub uncopied_fields: Vec<&'a str>,
+    /// The names of the fields that a processor has read from a key with periods.
+    pub dotted_sources: Vec<String>,
     pub is_source_changed: bool,
     pub added_bytes: usize,
 }
@@ -172,6 +174,10 @@ impl<'a> Document<'a> {
     }
 
     pub fn copy_value(&mut self, path: Path) -> Result<Option<Value<'a>>> {
+        let path = self.select_spelling(path)?;
+        if path.spelling.is_some() && !self.is_dotted_source(path)? {
+            self.dotted_sources.push(path.keys.to_owned());
+        }
         let byte_count = self.find_value(path)?.map_or(0, |value| value.measure_size().0);
         self.budget.charge_steps(byte_count)?;
         Ok(self.find_value(path)?.cloned())
@@ -194,8 +200,17 @@ impl<'a> Document<'a> {
         Ok(store_text(self.arena, text))
     }
 
-    /// Sets the spelling that `path` selects, or else the nested one, with the missing objects above it.
-    pub fn set_value(&mut self, path: Path<'a>, value: Value<'a>) -> Result<()> {
+    fn is_dotted_source(&mut self, path: Path) -> Result<bool> {
+        self.budget.charge_steps(self.dotted_sources.len() * (1 + path.keys.len() / 32))?;
+        Ok(self.dotted_sources.iter().any(|keys| keys == path.keys))
+    }
+
+    /// Sets the spelling that `path` selects or that a processor has read, since `value` may be its redaction. Otherwise
+    /// sets the nested one, with the missing objects above it.
+    pub fn set_value(&mut self, mut path: Path<'a>, value: Value<'a>) -> Result<()> {
+        if self.is_dotted_source(path)? {
+            path = self.select_spelling(path)?;
+        }
         match path.spelling {
             Some(_) => self.set_spellings(path, value),
             None => self.insert_value(path, value, Insertion::Replace),

@@ -194,6 +194,7 @@ impl<'a> PipelineRunner<'a> {
                 }
                 _ => Vec::new(),
             },
+            dotted_sources: Vec::new(),
             is_source_changed: false,
             added_bytes: 0,
         };
@@ -236,7 +237,7 @@ fn describe_document(document: &Document) -> Vec<u8> {
     output
 }
 
-fn is_catchable(error: &Error) -> bool {
+pub(crate) fn is_catchable(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::InvalidArgument | ErrorKind::InvalidDocument | ErrorKind::PipelineMissing)
 }
 

@@ -159,6 +159,12 @@ fn redactions_reach_every_value_that_they_name() {
             r#"{"a.b":1,"c":"d"}"#,
             r#"{"a.b":1,"c":"d","a":{"b":"d"}}"#,
         ),
+        (
+            &json!({"dissect": {"field": "a.b", "pattern": "%{a.b}?%{}"}}),
+            r#"{"a.b":"c?secret"}"#,
+            r#"{"a.b":"c"}"#,
+        ),
+        (&json!({"lowercase": {"field": "a.b"}}), r#"{"a.b":1,"a":{"b":"C"}}"#, r#"{"a.b":1,"a":{"b":"c"}}"#),
         (&json!({"json": {"field": "a.b"}}), r#"{"a.b":"[1]"}"#, r#"{"a.b":[1]}"#),
         (&remove_in_elements, r#"{"a.b":"none","a":{"b":[{"c":1}]}}"#, r#"{"a.b":"none","a":{"b":[{}]}}"#),
         (&json!({"rename": {"field": "a.b", "target_field": "a.c"}}), r#"{"a.b":1}"#, r#"{"a":{"c":1}}"#),

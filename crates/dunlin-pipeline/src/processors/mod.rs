@@ -16,6 +16,7 @@ use dunlin_pattern::{Regex, Strictness};
 use crate::document::{Document, create_field_error};
 use crate::path::{FieldName, Path};
 use crate::removal::Removals;
+use crate::runner::is_catchable;
 use crate::value::Value;
 
 const MAX_COMPILED_BYTES: usize = 32 << 20;
@@ -177,10 +178,7 @@ impl FieldPair {
     }
 
     fn set_target<'a>(&'a self, document: &mut Document<'a>, value: Value<'a>) -> Result<()> {
-        let mut path = self.target.resolve_path(document)?;
-        if self.target.get_template().get_source() == self.source.name.get_template().get_source() {
-            path = document.select_spelling(path)?;
-        }
+        let path = self.target.resolve_path(document)?;
         document.set_value(path, value)
     }
 
@@ -209,13 +207,16 @@ impl FieldPair {
             let value = convert_value(document, path, value)?;
             return document.set_value(target, value);
         }
-        // A failure in one spelling must not skip the redaction of another.
-        let mut result = Ok(());
+        // Only the spelling that other processors read decides the outcome, and its failure skips no other.
+        let (main_spelling, mut result) = (document.select_spelling(path)?.spelling, Ok(()));
         for path in spellings {
             if let Some(value) = document.copy_value(path)?.filter(|value| *value != Value::Null) {
-                result = result.and(
-                    convert_value(document, path, value).and_then(|value| document.set_value(path, value)),
-                );
+                match convert_value(document, path, value) {
+                    Ok(value) => document.set_value(path, value)?,
+                    Err(error) if !is_catchable(&error) => return Err(error),
+                    Err(error) if path.spelling == main_spelling => result = Err(error),
+                    Err(_) => {}
+                }
             }
         }
         result
