@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use dunlin_core::{MemoryReservation, Result, measure_allocation};
+use dunlin_core::{HashMap, MemoryReservation, Result, format_error, measure_allocation};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{
     AliasedIndexes, BoolQuery, FieldPattern, FieldQuery, Literal, Predicate, Query, SearchRequest,
 };
 use dunlin_schema::FieldKinds;
+use dunlin_views::{Snapshot, SnapshotPart};
 
-use crate::SearchIndex;
+use crate::{SearchIndex, ShardFailure};
 
 /// An alias's parsed filter is copied into the combined filter, and from there into the search.
 const FILTER_COPY_COUNT: usize = 3;
@@ -108,6 +109,32 @@ pub(crate) fn exclude_provisional_rows(
             Some(Query::Bool(BoolQuery { must_not, ..BoolQuery::default() })),
         )),
     }
+}
+
+/// A failure for each available shard whose rows [`exclude_provisional_rows`] may omit.
+pub(crate) fn list_provisional_omissions(
+    snapshot: &Snapshot,
+    indexes: &[Arc<IndexMetadata>],
+    [stored_kinds, bound_kinds]: [&[Arc<FieldKinds>]; 2],
+) -> Vec<ShardFailure> {
+    let failed_parts = snapshot.parts.iter().filter(|part| part.failure.is_some());
+    let failed_shards = HashMap::from_iter(failed_parts.map(|part| (part.index, part.shard)));
+    let create_failure = |part: &SnapshotPart| {
+        let failed_shard = failed_shards.get(&part.index).filter(|_| part.failure.is_none())?;
+        let (position, shard_kinds) = (part.index as usize, part.first_values.get_kinds());
+        let stored = stored_kinds.get(position).filter(|stored| stored.has_provisional_paths())?;
+        let (path, _) = bound_kinds.get(position)?.list_paths().find(|(path, _)| {
+            stored.find_kind(path).is_some_and(|kind| kind.is_provisional)
+                && (shard_kinds.find_kind(path).is_some() || shard_kinds.may_omit_path(path))
+        })?;
+        let error = format_error!(
+            Unavailable,
+            "rows with field [{path}] were omitted because its type depends on the unavailable shard {failed_shard}"
+        );
+        let index_name = indexes[position].name.clone();
+        Some(ShardFailure { index_name, shard: part.shard, error, stale_age: None })
+    };
+    snapshot.parts.iter().filter_map(create_failure).collect()
 }
 
 pub(crate) fn match_any(should: Vec<Query>) -> Query {

@@ -34,7 +34,7 @@ use futures::future::{maybe_done, try_join_all};
 use crate::dispatch::TaskGroup;
 use crate::fan_out::FanOut;
 use crate::fetch::FETCH_GRACE_PERIOD;
-use crate::filters::exclude_provisional_rows;
+use crate::filters::{exclude_provisional_rows, list_provisional_omissions};
 use crate::leaf::{Execution, create_step_options, is_segment_failure};
 use crate::load_meter::RequestCost;
 use crate::messages::{LeafRequest, RootRequest, RootResponse, RootTarget, SegmentTask};
@@ -319,12 +319,21 @@ impl RootSearch<'_> {
         let request =
             &exclude_provisional_rows(self.request, self.indexes, [stored_kinds, self.kinds], positions);
         let search = RootSearch { request, ..*self };
+        let omissions = list_provisional_omissions(snapshot, self.indexes, [stored_kinds, self.kinds]);
         let (mut response, call_count) = tokio::select! {
             biased;
             searched = search.search_and_fetch(snapshot, view_failures, may_restart) => searched?,
             never = async { Box::pin(self.node.views.renew_leases(snapshot)).await } => match never {},
         };
         self.set_field_kinds(&mut response, stored_kinds);
+        for omission in omissions {
+            let has_same_part = |failure: &ShardFailure| {
+                failure.shard == omission.shard && failure.index_name == omission.index_name
+            };
+            if !response.failures.iter().any(has_same_part) {
+                response.failures.push(omission);
+            }
+        }
         response.failures.extend(snapshot.parts.iter().filter_map(|part| {
             let index_name = &self.indexes[part.index as usize].name;
             Some(ShardFailure::create_stale_view(index_name, part.shard, part.stale_age?))

@@ -65,6 +65,12 @@ fn serves_after_a_leader_change_that_follows_several_faults() {
     run_checked_seed(5826, None);
 }
 
+/// See `journal/bugs/partial-result-omits-rows-of-unlisted-shard.md`.
+#[test]
+fn lists_each_shard_whose_provisional_rows_are_omitted() {
+    run_checked_seed(2440, None);
+}
+
 #[test]
 fn seed_replays_exactly() {
     let reports = [40, 41, 42].map(|seed| run_seed(seed, None));

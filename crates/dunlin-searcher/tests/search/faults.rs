@@ -291,6 +291,8 @@ async fn partial_search_omits_the_rows_whose_type_an_unavailable_shard_may_decid
         cluster.owner.lock().shards.entry(shard_ids[1]).or_default().is_unavailable = true;
         let response = cluster.client.search(create_partial_call(&[&index, &other_index])).await.unwrap();
         let expected = cluster.compute_answer(&[&other_index, &index][..2 - usize::from(omits_rows)]);
-        assert_eq!((read_answer(&response), response.failures.len()), (expected, 1));
+        let failed_shards = Vec::from_iter(response.failures.iter().map(|failure| failure.shard.0));
+        let expected_shards = if omits_rows { vec![2, 1] } else { vec![2] };
+        assert_eq!((read_answer(&response), failed_shards), (expected, expected_shards));
     }
 }
