@@ -1,4 +1,11 @@
-# Where the time goes in 0.5.0
+# Where the time goes
+
+## The redesigned search tier
+
+**Questions, written before the runs.** One machine with a namespace for each node holds a sixteenth of `tenth`'s hour. Its plateau has a p99 of 35 ms, so it shows the transitions and the bytes, but not the tail of 150 machines.
+On one layout of machines, what do `tenth` and `hot-index` take before and after the changes to units, fills, calls and owners, and what makes the remaining searches slow?
+
+The sections below this one are of 0.5.0.
 
 ## `curlew`
 

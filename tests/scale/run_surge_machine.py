@@ -55,6 +55,7 @@ def parse_options() -> argparse.Namespace:
     # All heads are in one of the stores, which needs 8 cores at the size of `curlew`.
     add_option("--machine-order", type=parse_ranges, default="0-9999", help="such as 0-2,9,4-8")
     add_option("--searchers-per-machine", type=parse_counts, default="1,1", help="normal,surge")
+    add_option("--searcher-core-count", type=int, default=1)
     # A starting node sends several requests to every store, which one real bucket would not need.
     add_option("--start-spread-seconds", type=float, default=0.0, help="over which the searchers start")
     add_option("--listen-host", default="0.0.0.0", help="in a rehearsal on one machine, this part's address")
@@ -62,6 +63,7 @@ def parse_options() -> argparse.Namespace:
     add_option("--data-dir", type=Path, required=True)
     add_option("--binary-dir", type=Path, default="target/release")
     add_option("--time-scale", type=float, default=1.0)
+    add_option("--setup-scale", type=float, default=1.0, help="multiplies the waits before the timeline")
     add_option("--search-rate", type=float, help="in the timeline stage")
     add_option("--perf-binary", help="records a CPU profile of this machine on the plateau")
     add_option("--blob-args", default="")
@@ -119,7 +121,8 @@ class Machine:
         return [f"{name}:{port}" for port in ports for name in self.hosts[role]]
 
     def get_unix_time(self, timeline_s: float) -> float:
-        return float(self.options.start_at + timeline_s * (self.options.time_scale if timeline_s > 0 else 1))
+        scale = self.options.time_scale if timeline_s > 0 else self.options.setup_scale
+        return float(self.options.start_at + timeline_s * scale)
 
     def sleep_until(self, timeline_s: float) -> None:
         time.sleep(max(0.0, self.get_unix_time(timeline_s) - time.time()))
@@ -171,18 +174,20 @@ class Machine:
             self.start_blob_service("--profile=none").wait()
         elif self.role == "generator":
             # The leader first gives every indexer its shards.
-            time.sleep(35)
+            time.sleep(35 * self.options.setup_scale)
             self.start_generator().wait()
         elif self.role in ("coordinator", "indexer"):
-            time.sleep(10)
+            time.sleep(10 * self.options.setup_scale)
             arguments = self.options.indexer_args if self.role == "indexer" else ""
             print(f"exit status {self.start_node(self.nodes[0], self.cores, arguments).wait()}")
 
     def run_searcher(self, address: str) -> None:
         start_s = SEARCHER_START_S if self.role == "searcher" else RAMP_START_S
         self.sleep_until(start_s + random.random() * self.options.start_spread_seconds)
-        core = self.cores[-1 - self.nodes.index(address) % len(self.cores)]
-        process = self.start_node(address, [core], self.options.searcher_args)
+        core_count = self.options.searcher_core_count
+        offsets = range(self.nodes.index(address) * core_count, (self.nodes.index(address) + 1) * core_count)
+        cores = [self.cores[-1 - offset % len(self.cores)] for offset in offsets]
+        process = self.start_node(address, cores, self.options.searcher_args)
         if self.role == "surge-searcher":
             addresses = self.list_addresses(self.role)
             self.sleep_until(
@@ -261,6 +266,7 @@ class Machine:
         options = self.options
         description = {"host": self.host, "role": self.role, "core_count": len(self.cores)}
         description |= {"start_at": options.start_at, "time_scale": options.time_scale}
+        description |= {"setup_scale": options.setup_scale}
         (options.output_dir / "machine.json").write_text(json.dumps(description))
         multiprocessing.Process(target=self.run_probe).start()
         threading.Thread(target=self.record_samples).start()

@@ -95,13 +95,11 @@ class Machine:
         return increases
 
 
-def print_machines(machines: list[Machine], start_s: int, end_s: int) -> None:
+def print_machines(machines: list[Machine], start_s: int, end_s: int, duration_s: float) -> None:
     for role in dict.fromkeys(machine.role for machine in machines):
         members = [machine for machine in machines if machine.role == role and end_s in machine.samples]
         pairs = [(machine.samples[start_s], machine.samples[end_s]) for machine in members]
-        rates = [
-            {name: (last[name] - first[name]) / (end_s - start_s) for name in last} for first, last in pairs
-        ]
+        rates = [{name: (last[name] - first[name]) / duration_s for name in last} for first, last in pairs]
         if not rates:
             continue
         totals = sum_pairs(pair for rate in rates for pair in rate.items())
@@ -114,7 +112,7 @@ def print_machines(machines: list[Machine], start_s: int, end_s: int) -> None:
         }
         nodes = [node for machine in members for node in machine.list_node_increases(start_s, end_s)]
         if nodes:
-            spreads["cores per node"] = [node["process_cpu_seconds"] / (end_s - start_s) for node in nodes]
+            spreads["cores per node"] = [node["process_cpu_seconds"] / duration_s for node in nodes]
         print(
             "  median / 90% / last:",
             "; ".join(f"{name} {format_spread(values)}" for name, values in spreads.items()),
@@ -137,9 +135,9 @@ def print_round_trips(machines: list[Machine], start_s: int) -> None:
     print()
 
 
-def print_searcher_metrics(searchers: list[Machine], start_s: int, end_s: int) -> None:
+def print_searcher_metrics(searchers: list[Machine], start_s: int, end_s: int, duration_s: float) -> None:
     nodes = [node for machine in searchers for node in machine.list_node_increases(start_s, end_s)]
-    totals, duration_s = sum_pairs(pair for node in nodes for pair in node.items()), end_s - start_s
+    totals = sum_pairs(pair for node in nodes for pair in node.items())
     search_count = max(1, totals["searches_total"])
 
     def select_series(pattern: str) -> Totals:
@@ -186,7 +184,7 @@ def find_longest_phase(search: dict[str, Any]) -> str:
     return prefix + phase
 
 
-def print_slow_searches(title: str, searches: list[dict[str, Any]], duration_s: int) -> None:
+def print_slow_searches(title: str, searches: list[dict[str, Any]], duration_s: float) -> None:
     if not (count := sum(search["weight"] for search in searches)):
         return
     print(f"Logged slow searches, {title}: {count / duration_s:.1f}/s")
@@ -239,15 +237,16 @@ def main() -> None:
     searchers = [machine for machine in machines if machine.role.endswith("searcher")]
     for period, (start_s, end_s) in PERIODS.items():
         print(f"\n## {period}: {start_s} to {end_s} s")
-        print_machines(machines, start_s, end_s)
+        duration_s = (end_s - start_s) * machines[0].summary["time_scale" if end_s > 0 else "setup_scale"]
+        print_machines(machines, start_s, end_s, duration_s)
         print_round_trips(machines, start_s)
-        print_searcher_metrics(searchers, start_s, end_s)
+        print_searcher_metrics(searchers, start_s, end_s, duration_s)
         searches = [
             row for machine in searchers for row in machine.searches if start_s <= row["time"] < end_s
         ]
         for title, is_wide in [("narrow", False), ("wide", True)]:
             selected = [row for row in searches if (row["index_count"] > MAX_NARROW_INDEX_COUNT) == is_wide]
-            print_slow_searches(title, selected, end_s - start_s)
+            print_slow_searches(title, selected, duration_s)
     print_transitions(machines)
     print_profiles_and_events(machines)
 
