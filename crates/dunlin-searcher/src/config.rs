@@ -51,7 +51,7 @@ pub struct SearcherConfig {
     /// value saves RPCs, but every replica then caches every column. See `journal/assigned-replicas.md`.
     pub max_local_rows_per_core: u64,
     /// A shard unit holds at most this many of the newest rows, and fewer if the memory cache is small. Earlier ones
-    /// are divided by time.
+    /// are searched on their homes. See `journal/unit-sizes.md`.
     pub max_unit_rows_per_core: u64,
     /// A smaller segment always stays with the newest segments of its index.
     pub min_distributed_segment_rows: u32,
@@ -75,10 +75,7 @@ pub struct SearcherConfig {
     /// A fetch that lacks this much of a recent segment gets the rows from the shard's owner instead. A request costs
     /// about as much as loading the default. See `journal/owner-fetches.md`.
     pub min_owner_fetch_bytes: u64,
-    /// A search that has used this much CPU time per core, and has more to go, continues on its segments' homes.
-    /// See `journal/offloading.md`.
-    pub offload_delay: Duration,
-    /// So does the search of a segment that lacks this much.
+    /// The search of a segment in a shard unit that lacks this much runs on its home. See `journal/offloading.md`.
     pub min_offloaded_bytes: u64,
     /// The share of the memory cache for whole segments of the last hour, loaded before a fetch needs them. 0 turns that off.
     pub warm_cache_percent: u64,
@@ -113,7 +110,7 @@ impl Default for SearcherConfig {
             run_cache_bytes: 256 << 20,
             derived_allowance_bytes: 96 << 20,
             max_local_rows_per_core: 300_000,
-            max_unit_rows_per_core: 8_000_000,
+            max_unit_rows_per_core: 1_000_000,
             min_distributed_segment_rows: 30_000,
             partition_rows: 1_000_000,
             old_round_bytes_per_core: 48 << 20,
@@ -132,7 +129,6 @@ impl Default for SearcherConfig {
             min_leased_check_rate: 1.0,
             view_lease: dunlin_core::limits::VIEW_LEASE,
             min_owner_fetch_bytes: 128 << 10,
-            offload_delay: Duration::from_millis(6),
             min_offloaded_bytes: 64 << 10,
             warm_cache_percent: 60,
         }

@@ -76,11 +76,13 @@ impl SearcherNode {
     }
 
     /// Returns the tasks that this node runs with no fallback, and the others. Equal values of `search_hash` choose
-    /// the same replicas.
+    /// the same replicas. If the root `caches_results` of its calls, a unit with several replicas has a call of its own, since
+    /// their choice varies.
     pub(crate) fn group_tasks(
         &self,
         placement: &Placement<'_>,
         search_hash: Option<u64>,
+        caches_results: bool,
     ) -> (Vec<usize>, Vec<TaskGroup>) {
         let (mut local_tasks, mut units) = (Vec::new(), BTreeMap::<UnitKey, Vec<usize>>::new());
         for (task_index, task) in placement.tasks.iter().enumerate() {
@@ -93,24 +95,23 @@ impl SearcherNode {
             return (local_tasks, Vec::new());
         }
         let preference = self.create_preference(search_hash);
-        let (mut groups, mut groups_by_node) = (Vec::new(), BTreeMap::new());
+        let mut groups_by_node = BTreeMap::new();
         for (unit, task_indexes) in units {
             let TaskGroup { candidates, hedging, .. } = self.create_group(placement, unit, &preference);
-            if self.peers.is_local(&candidates[0]) || placement.is_leaving_root_unit(task_indexes[0]) {
+            if self.peers.is_local(&candidates[0]) {
                 self.load_meter.record_arrival(unit, None);
                 local_tasks.extend(task_indexes);
-            } else if hedging == Hedging::IfLate {
-                // Two units on one node would have different second choices.
-                groups.push(TaskGroup { candidates, hedging, task_indexes });
             } else {
-                let group = groups_by_node.entry(candidates[0].id);
+                // A hedge must find the bytes of all the group's units.
+                let hedge_key = (hedging == Hedging::IfLate)
+                    .then(|| (candidates.get(1).map(|member| member.id), caches_results.then_some(unit)));
+                let group = groups_by_node.entry((candidates[0].id, hedge_key));
                 let group = group.or_insert(TaskGroup { candidates, hedging, task_indexes: Vec::new() });
                 group.task_indexes.extend(task_indexes);
             }
         }
         local_tasks.sort_unstable();
         groups_by_node.values_mut().for_each(|group| group.task_indexes.sort_unstable());
-        groups.extend(groups_by_node.into_values());
-        (local_tasks, groups)
+        (local_tasks, groups_by_node.into_values().collect())
     }
 }

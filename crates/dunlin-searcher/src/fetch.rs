@@ -256,7 +256,7 @@ impl SearcherNode {
             .map(|hits| (hits[0].0, hits.iter().map(|(_, row)| *row).collect()))
             .collect();
         let placement = placement.place_fetches(|segment| rows_by_segment.contains_key(&segment));
-        let (local_tasks, groups) = self.group_tasks(&placement, None);
+        let (local_tasks, groups) = self.group_tasks(&placement, None, false);
         let ticket = slot.ticket;
         let header = self.create_header(ticket, deadline);
         let mut create_request = |task_indexes: &[usize]| {

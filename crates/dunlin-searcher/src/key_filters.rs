@@ -100,7 +100,7 @@ impl SearcherNode {
         let mut placement = self.create_placement(None, indexes, TimeRange::ALL);
         placement.add_snapshot(snapshot, request, |_| false);
         placement.tasks.retain(|task| task.entry.summary.time_range.start >= min_start_time);
-        let (local_tasks, groups) = self.group_tasks(&placement, None);
+        let (local_tasks, groups) = self.group_tasks(&placement, None, false);
         let mut tasks_by_node = std::collections::BTreeMap::new();
         let remote_tasks = groups.into_iter().map(|group| (group.candidates[0].clone(), group.task_indexes));
         for (member, task_indexes) in remote_tasks.chain([(self.local_member.clone(), local_tasks)]) {

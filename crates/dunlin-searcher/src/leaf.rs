@@ -330,6 +330,10 @@ impl<'a> Execution<'a> {
         (request, sent_indexes)
     }
 
+    pub(crate) fn caches_leaf_results(&self) -> bool {
+        self.results.is_some() && self.plans.len() == 1
+    }
+
     /// Returns the cache and the key for the merged result of `request`, which is for one index. `None` if the
     /// time range cuts a segment, since the next refresh of a dashboard would cut it elsewhere.
     pub(crate) fn locate_leaf_result(&self, request: &LeafRequest) -> Option<(&'a ResultCache, ResultKey)> {

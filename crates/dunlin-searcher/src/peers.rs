@@ -220,12 +220,6 @@ impl Peers {
             .cloned()
     }
 
-    /// How long requests to `node` have lately waited.
-    pub(crate) fn get_delay(&self, node: NodeId) -> Duration {
-        let now = self.environment.get_monotonic_time();
-        self.state.lock().peers.get(&node).map_or(Duration::ZERO, |peer| peer.get_delay(now))
-    }
-
     /// Whether requests to any peer have lately waited over `MIN_CONGESTED_DELAY`.
     pub(crate) fn has_delayed_peer(&self) -> bool {
         self.environment.get_monotonic_time() < self.state.lock().delay_end_time
@@ -378,14 +372,6 @@ impl Peers {
         let has_room = state.probe_debt < MAX_PROBE_DEBT;
         state.probe_debt += if has_room { REQUESTS_PER_PROBE } else { 0 };
         has_room
-    }
-
-    /// For a request that was sent at `send_time` and may have lost to its hedge, which ends its own checks of `member`.
-    pub(crate) fn probe_if_silent(self: &Arc<Self>, member: &Arc<Member>, send_time: MonotonicTime) {
-        let is_late = self.environment.get_monotonic_time() - send_time >= self.probe_delay;
-        if is_late && self.is_silent_since(member.id, send_time) && self.reserve_probe(member.id) {
-            drop(self.start_probe(member));
-        }
     }
 
     fn is_silent_since(&self, node: NodeId, time: MonotonicTime) -> bool {

@@ -1,5 +1,6 @@
 //! Turns a snapshot into the tasks of a search, each with its unit. Everything here is a pure function of its arguments.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::sync::Arc;
 
@@ -10,8 +11,9 @@ use dunlin_query::SearchRequest;
 use dunlin_views::Snapshot;
 
 use crate::messages::SegmentTask;
+use crate::routing::hash_search_shape;
 use crate::topology::Topology;
-use crate::units::{PlacementRules, compute_shard_unit};
+use crate::units::PlacementRules;
 
 pub(crate) struct Placement<'a> {
     rules: PlacementRules<'a>,
@@ -50,9 +52,11 @@ impl<'a> Placement<'a> {
         let Self { rules, time_range, indexes, .. } = *self;
         let (table, tasks, announced) =
             (&self.topology.state.assignment, &mut self.tasks, &mut self.announced);
+        let search_hash = LazyCell::new(|| hash_search_shape(request));
         for part in &snapshot.parts {
+            let index = &indexes[part.index as usize];
             let place_segment =
-                rules.create_placer(table, &indexes[part.index as usize], part.shard, &part.segments);
+                rules.create_placer(table, index, part.shard, &part.segments, &|| *search_hash);
             let segments = part.selected.as_ref().unwrap_or(&part.segments);
             let segment_count =
                 segments.partition_point(|entry| entry.summary.time_range.end >= time_range.start);
@@ -78,18 +82,6 @@ impl<'a> Placement<'a> {
         } else if snapshot.parts.len() > 1 {
             tasks.sort_by_key(|task| Reverse(task.entry.summary.time_range.end));
         }
-    }
-
-    /// Whether the task's segment no longer fits in the root's unit, which is busy, and its slot has no replicas yet. The
-    /// root's replicas have its bytes, so they keep searching it, and the slot enters the table on them.
-    pub(crate) fn is_leaving_root_unit(&self, task_index: usize) -> bool {
-        let (SegmentTask { index, entry, placement, .. }, units) =
-            (&self.tasks[task_index], &self.topology.state.assignment.units);
-        let shard_unit = compute_shard_unit(self.indexes[*index as usize].uuid, entry.summary.id.shard);
-        self.root_unit == Some(shard_unit)
-            && entry.summary.time_range.end >= self.rules.recent_start
-            && !units.contains_key(&placement.unit)
-            && self.topology.is_busy(shard_unit)
     }
 
     /// Returns `task` as it is placed for fetches.

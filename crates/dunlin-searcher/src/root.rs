@@ -529,7 +529,8 @@ impl RootSearch<'_> {
         };
         execution.exclude_by_directories(slot).await?;
         prefetch_announced_segments(&execution, placement);
-        let (local_tasks, groups) = node.group_tasks(placement, execution.get_search_hash());
+        let (local_tasks, groups) =
+            node.group_tasks(placement, execution.get_search_hash(), execution.caches_leaf_results());
         outcome.leaf_count += groups.len() as u32;
         let run_tasks = async {
             if let Some(receiver) = &self.options.progress_receiver {

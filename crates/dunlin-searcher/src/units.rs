@@ -3,13 +3,14 @@
 //! | Unit | Segments |
 //! |---|---|
 //! | Range | Those of the small, rarely searched indexes in one range of names, on the shards of one zone |
-//! | Shard | Those of any other index on one shard |
-//! | Slot | Large segments that are older than an hour or do not fit in their shard unit, by hash of their period |
+//! | Shard | The newest rows and the small segments of any other index on one shard |
+//! | Slot | Its other large segments, by hash of their period |
 //!
-//! Fetches read every column, several times the bytes of searches. So that the replicas of a large shard unit do not
-//! each cache those, the fetches from its large segments go to slots too. That slot is the segment's home, and also
-//! serves its searches once it no longer fits in the shard unit, so the tier then needs only one copy.
+//! A slot is the home of its segments: it holds them whole, and serves their searches and fetches. A shard unit is small,
+//! so that it is copied within a second when its index becomes busy. Fetches read every column, several times the bytes of
+//! searches, so those from its large segments already go to their homes. See `journal/unit-sizes.md`.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use dunlin_cluster::{AssignmentTable, UnitKey};
@@ -29,10 +30,9 @@ const CACHE_BYTES_PER_UNIT_ROW: u64 = 64;
 /// The shard units of one index have at most a row for this many bytes of the tier's caches. They repeat what homes hold,
 /// and those of a busy index have two replicas or more. See `journal/full-hour-runs.md`.
 const TIER_BYTES_PER_UNIT_ROW: u64 = 1_024;
-/// The period of a home has this share of `partition_rows` for each core.
-const FETCH_ROW_DIVISOR: u64 = 4;
-/// A segment is dense if it has a row for this many of the shard's operations that it spans.
-const MAX_DENSE_OPERATIONS_PER_ROW: u64 = 8;
+/// Searches disagree about the end of a shard unit by up to this share of its rows. So they reach a new home one by one,
+/// and it gets replicas as its load rises.
+const HANDOVER_ROW_DIVISOR: u64 = 4;
 
 /// The finalizer of SplitMix64, over two inputs.
 pub(crate) fn mix_hashes(first: u64, second: u64) -> u64 {
@@ -65,14 +65,16 @@ fn hash_time_period(summary: &SegmentSummary, period_rows: u64) -> u64 {
     mix_hashes((time_range.end >> length_bits) as u64, length_bits.into())
 }
 
-/// Identifies a period of `operation_count` sequence numbers. `None` unless the segment is dense. On a busy shard, lines that
-/// are a minute late make segments overlap many times, so a period of time would hold many times the intended rows.
-fn find_sequence_period(summary: &SegmentSummary, operation_count: u64) -> Option<u64> {
-    let (length, row_count) =
-        (summary.max_sequence.0.abs_diff(summary.min_sequence.0) + 1, u64::from(summary.row_count));
-    (row_count..=row_count * MAX_DENSE_OPERATIONS_PER_ROW)
-        .contains(&length)
-        .then(|| summary.max_sequence.0 / operation_count.max(1))
+/// The first sequence number of the period that a segment shares with its neighbours, one to two times `period_rows` rows in
+/// all. `None` if the segment has more rows than sequence numbers. Lines that are a minute late make segments overlap many
+/// times, so a period of time would hold many times the intended rows.
+///
+/// Neighbours may round their density differently. A period then shares its start with its first half, which adds no slot.
+fn find_sequence_period(summary: &SegmentSummary, period_rows: u64) -> Option<u64> {
+    let length = summary.max_sequence.0.abs_diff(summary.min_sequence.0).saturating_add(1);
+    let row_count = u64::from(summary.row_count).max(1);
+    let length_bits = (length.saturating_mul(period_rows) / row_count).max(1).ilog2().min(61) + 1;
+    (length >= row_count).then_some(summary.max_sequence.0 >> length_bits << length_bits)
 }
 
 /// The slot that a segment shares with the others of its `period`.
@@ -114,50 +116,53 @@ pub(crate) struct PlacementRules<'a> {
     pub recent_start: Timestamp,
 }
 
-impl PlacementRules<'_> {
+impl<'a> PlacementRules<'a> {
     /// Returns the function that places the segments of `index` on `shard`. `segments` are its view, descending by
     /// the end of their time range. The result is the same for all views that reach back to `recent_start`.
+    /// `hash_search` is equal for repeats of a search.
     pub(crate) fn create_placer(
         &self,
         table: &AssignmentTable,
         index: &IndexMetadata,
         shard: ShardId,
         segments: &[Arc<SegmentEntry>],
-    ) -> impl Fn(&SegmentSummary) -> SegmentPlacement {
+        hash_search: &dyn Fn() -> u64,
+    ) -> impl Fn(&SegmentSummary) -> SegmentPlacement + use<'a> {
         let (config, recent_start, uuid) = (self.config, self.recent_start, index.uuid);
         let max_local_rows = config.max_local_rows_per_core.saturating_mul(self.core_count);
-        let tier_rows = match self.searcher_count {
+        let max_unit_rows = match self.searcher_count {
             // The one searcher shares its chunks among all units.
             ..=1 => u64::MAX,
             count => {
-                self.cache_bytes.saturating_mul(count)
+                let tier_rows = self.cache_bytes.saturating_mul(count)
                     / TIER_BYTES_PER_UNIT_ROW
-                    / index.shards.len().max(1) as u64
+                    / index.shards.len().max(1) as u64;
+                (config.max_unit_rows_per_core.saturating_mul(self.core_count))
+                    .min(self.cache_bytes / CACHE_BYTES_PER_UNIT_ROW)
+                    .min(tier_rows.max(max_local_rows))
             }
         };
-        let max_unit_rows = config
-            .max_unit_rows_per_core
-            .saturating_mul(self.core_count)
-            .min(self.cache_bytes / CACHE_BYTES_PER_UNIT_ROW)
-            .min(tier_rows.max(max_local_rows));
+        let handover_rows = max_unit_rows / HANDOVER_ROW_DIVISOR;
+        let search_rows = LazyCell::new(|| max_unit_rows - hash_search() % handover_rows.max(1));
         let (mut row_count, mut unit_start) = (0, self.recent_start);
         for entry in segments.iter().take_while(|entry| entry.summary.time_range.end >= self.recent_start) {
             row_count += u64::from(entry.summary.row_count);
-            if row_count > max_unit_rows {
+            if row_count > max_unit_rows - handover_rows && row_count > *search_rows {
                 unit_start = entry.summary.time_range.end.saturating_add(1);
                 break;
             }
         }
-        let home_rows = (config.partition_rows / FETCH_ROW_DIVISOR).saturating_mul(self.core_count);
-        let home_operation_count = home_rows.max(config.partition_rows).saturating_mul(2);
+        // Larger homes save calls, but a cache must hold several.
+        let home_rows = config.partition_rows.saturating_mul(self.core_count.isqrt());
         let unit = match row_count > max_local_rows / RANGE_ROW_DIVISOR {
             true => compute_shard_unit(uuid, shard),
             false => find_unit(table, index, shard),
         };
+        let fetches_from_homes = row_count > max_local_rows || unit_start > recent_start;
         move |summary| {
             let is_large = summary.row_count >= config.min_distributed_segment_rows;
             let compute_home = || {
-                let period = find_sequence_period(summary, home_operation_count);
+                let period = find_sequence_period(summary, home_rows);
                 compute_slot(uuid, summary, period.unwrap_or_else(|| hash_time_period(summary, home_rows)))
             };
             if is_large && summary.time_range.end < unit_start {
@@ -167,7 +172,7 @@ impl PlacementRules<'_> {
                 };
                 return SegmentPlacement { unit, fetch_unit: None };
             }
-            SegmentPlacement { unit, fetch_unit: (is_large && row_count > max_local_rows).then(compute_home) }
+            SegmentPlacement { unit, fetch_unit: (is_large && fetches_from_homes).then(compute_home) }
         }
     }
 }
@@ -212,13 +217,14 @@ mod tests {
 
     /// Places one segment of `row_count` rows for each of the `minute_count` minutes before time 0, newest first.
     fn place_segments(minute_count: i64, row_count: u32) -> Vec<SegmentPlacement> {
-        place_segments_in_tier(minute_count, row_count, 16)
+        place_segments_in_tier(minute_count, row_count, (16, 1), 0)
     }
 
     fn place_segments_in_tier(
         minute_count: i64,
         row_count: u32,
-        searcher_count: u64,
+        (searcher_count, core_count): (u64, u64),
+        search_hash: u64,
     ) -> Vec<SegmentPlacement> {
         let create_entry = |minute: i64| {
             let time_range = TimeRange { start: -(minute + 1) * MINUTE, end: -minute * MINUTE };
@@ -230,12 +236,12 @@ mod tests {
             (&AssignmentTable::default(), &SearcherConfig::default(), create_index("logs"));
         let rules = PlacementRules {
             config,
-            core_count: 1,
+            core_count,
             cache_bytes: 1 << 30,
             searcher_count,
             recent_start: -59 * MINUTE,
         };
-        let place_segment = rules.create_placer(table, &index, ShardId(1), &segments);
+        let place_segment = rules.create_placer(table, &index, ShardId(1), &segments, &|| search_hash);
         segments.iter().map(|entry| place_segment(&entry.summary)).collect()
     }
 
@@ -265,7 +271,7 @@ mod tests {
             searcher_count: 5,
             recent_start: -65 * MINUTE,
         };
-        let place_segment = rules.create_placer(table, &index, ShardId(1), &segments);
+        let place_segment = rules.create_placer(table, &index, ShardId(1), &segments, &|| 0);
         let mut row_counts = std::collections::BTreeMap::<UnitKey, u32>::new();
         for entry in &segments {
             let placement = place_segment(&entry.summary);
@@ -279,21 +285,53 @@ mod tests {
     }
 
     #[test]
+    fn homes_have_their_rows_at_any_density_and_if_neighbours_round_it_differently() {
+        // At 2,097 operations per 1,000 rows, the period of a million rows doubles.
+        for operation_counts in [[1_000, 1_000], [2_050, 2_150], [40_000, 40_000]] {
+            let (mut row_counts, mut sequence) = (std::collections::BTreeMap::<u64, u64>::new(), 0);
+            for number in 0..400 {
+                let mut summary = create_summary(number, 50_000, TimeRange::ALL);
+                summary.min_sequence.0 = sequence;
+                sequence += 50 * operation_counts[number as usize % 2];
+                summary.max_sequence.0 = sequence - 1;
+                *row_counts.entry(find_sequence_period(&summary, 1_000_000).unwrap()).or_default() += 50_000;
+            }
+            assert!(
+                row_counts.len() <= 21 && row_counts.values().all(|count| *count <= 2_000_000),
+                "{row_counts:?}"
+            );
+        }
+    }
+
+    #[test]
     fn small_tier_searches_older_rows_on_their_homes() {
         let [small_tier, large_tier] =
-            [2, 16].map(|searcher_count| place_segments_in_tier(60, 100_000, searcher_count));
+            [2, 16].map(|searcher_count| place_segments_in_tier(60, 100_000, (searcher_count, 8), 0));
         assert!(large_tier.iter().all(|placement| placement.unit.is_shard_unit()));
-        assert_eq!(small_tier[..20], large_tier[..20]);
-        for (small, large) in small_tier.iter().zip(large_tier).skip(20) {
+        assert_eq!(small_tier[..24], large_tier[..24]);
+        for (small, large) in small_tier.iter().zip(large_tier).skip(24) {
             assert_eq!((Some(small.unit), small.fetch_unit), (large.fetch_unit, None));
         }
+    }
+
+    #[test]
+    fn segment_leaves_its_shard_unit_for_a_growing_share_of_the_searches() {
+        let mut home_counts = [0; 24];
+        for search_number in 0..100 {
+            let placements = place_segments_in_tier(24, 50_000, (16, 1), mix_hashes(search_number, 0));
+            for (count, placement) in home_counts.iter_mut().zip(placements) {
+                *count += u32::from(!placement.unit.is_shard_unit());
+            }
+        }
+        assert_eq!([home_counts[14], home_counts[19]], [0, 100]);
+        assert!(home_counts.windows(2).all(|pair| (0..35).contains(&(pair[1] - pair[0]))), "{home_counts:?}");
     }
 
     #[test]
     fn shard_unit_holds_the_newest_rows_of_a_large_index_whatever_the_length_of_the_view() {
         let shard_unit = compute_shard_unit(create_index("logs").uuid, ShardId(1));
         for (row_count, expected_count, is_fetched_elsewhere) in
-            [(1_000, 0, false), (4_000, 200, false), (50_000, 60, true), (1_000_000, 8, true)]
+            [(1_000, 0, false), (4_000, 200, false), (50_000, 20, true), (200_000, 5, true)]
         {
             let placements = place_segments(200, row_count);
             assert_eq!(

@@ -113,7 +113,9 @@ impl SearcherNode {
                 && summary.byte_count >= MIN_LARGE_SEGMENT_BYTES
                 && age <= RECENT_SPAN
                 && (has_hits || is_aged(task, wall_time))
-                && (summary.byte_count >= self.config.min_run_segment_bytes || age >= MIN_SMALL_SEGMENT_AGE)
+                && (summary.byte_count >= self.config.min_run_segment_bytes
+                    || summary.row_count >= self.config.min_run_segment_rows
+                    || age >= MIN_SMALL_SEGMENT_AGE)
         });
         let byte_count: u64 = tasks.clone().map(|task| task.entry.summary.byte_count).sum();
         if byte_count == 0 {

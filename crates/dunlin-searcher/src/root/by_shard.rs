@@ -269,7 +269,8 @@ impl SearcherNode {
             let execution =
                 Execution::new(self, ticket, deadline, request, (indexes, kinds), &placement.tasks, false)?;
             prefetch_announced_segments(&execution, &placement);
-            let (local_tasks, groups) = self.group_tasks(&placement, execution.get_search_hash());
+            let (local_tasks, groups) =
+                self.group_tasks(&placement, execution.get_search_hash(), execution.caches_leaf_results());
             tokio::select! {
                 biased;
                 result = run_distributed(&execution, &local_tasks, &groups, &mut slot) => result?,

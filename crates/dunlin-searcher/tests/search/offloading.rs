@@ -1,7 +1,6 @@
-//! A shard unit's replica sends expensive and blocked jobs to the homes of their segments.
+//! A shard unit's replica sends the jobs that lack columns to the homes of their segments.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use dunlin_cluster::ReplicaState;
 use dunlin_protocol::IndexMetadata;
@@ -13,16 +12,12 @@ use crate::cluster::*;
 const SEGMENT_COUNT: u64 = 16;
 
 /// The first of six searchers serves the shard unit. Nothing is cached between searches but bytes.
-async fn start_cluster(
-    offload_delay: Duration,
-    min_offloaded_bytes: u64,
-) -> (TestCluster, Arc<IndexMetadata>) {
+async fn start_cluster() -> (TestCluster, Arc<IndexMetadata>) {
     let config = SearcherConfig {
         max_unit_rows_per_core: 1_000_000,
         result_cache_bytes: 0,
         warm_cache_percent: 0,
-        offload_delay,
-        min_offloaded_bytes,
+        min_offloaded_bytes: 1,
         ..create_distributed_config()
     };
     let (mut cluster, index) = (TestCluster::start(6, config).await, create_index(1, &[1]));
@@ -43,7 +38,7 @@ async fn count_offloaded_segments(cluster: &TestCluster, index: &Arc<IndexMetada
 
 #[tokio::test(start_paused = true)]
 async fn cold_replica_offloads_until_repeated_misses_have_loaded_the_columns() {
-    let (cluster, index) = start_cluster(Duration::MAX / 2, 1).await;
+    let (cluster, index) = start_cluster().await;
     assert!(count_offloaded_segments(&cluster, &index).await >= SEGMENT_COUNT / 2);
     let executed_counts = cluster.list_statuses(|status| status.executed_segment_count);
     assert_eq!(executed_counts.iter().sum::<u64>(), SEGMENT_COUNT);
@@ -55,19 +50,8 @@ async fn cold_replica_offloads_until_repeated_misses_have_loaded_the_columns() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn warm_replica_offloads_only_a_search_that_exceeds_the_delay() {
-    for (offload_delay, is_offloaded) in [(Duration::ZERO, true), (Duration::from_secs(1), false)] {
-        let (cluster, index) = start_cluster(offload_delay, u64::MAX).await;
-        for _ in 0..8 {
-            count_offloaded_segments(&cluster, &index).await;
-        }
-        assert_eq!(count_offloaded_segments(&cluster, &index).await > 0, is_offloaded);
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn jobs_of_an_unreachable_home_run_on_the_replica() {
-    let (cluster, index) = start_cluster(Duration::ZERO, 1).await;
+    let (cluster, index) = start_cluster().await;
     cluster.assert_search(&[&index]).await;
     cluster.nodes[3..].iter().for_each(|node| cluster.network.isolate_address(&node.member.rpc_address));
     assert!(count_offloaded_segments(&cluster, &index).await > 0);
@@ -78,7 +62,7 @@ async fn jobs_of_an_unreachable_home_run_on_the_replica() {
 async fn parts_of_a_split_segment_are_counted_once() {
     let config = SearcherConfig {
         max_unit_rows_per_core: 1_000_000,
-        offload_delay: Duration::ZERO,
+        min_offloaded_bytes: 1,
         ..create_distributed_config()
     };
     let (mut cluster, index) = (TestCluster::start(6, config).await, create_index(1, &[1]));

@@ -306,7 +306,6 @@ async fn runs_and_cells_match_the_plain_scan_under_every_event() {
         partition_rows: 8_000,
         min_offloaded_bytes: 1,
         max_unit_rows_per_core: 5_000,
-        offload_delay: Duration::ZERO,
         ..create_distributed_config()
     };
     for (searcher_count, config) in [(1, SearcherConfig::default()), (3, slotted)] {

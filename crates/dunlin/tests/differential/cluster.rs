@@ -86,7 +86,6 @@ fn draw_searcher_config(random: &mut Rng, core_count: u64) -> SearcherConfig {
         max_direct_lookup_segment_count: 0,
         directory_row_age: 0,
         min_owner_fetch_bytes: random.u64(1..2 << 10),
-        offload_delay: Duration::from_micros(random.u64(..100)),
         min_offloaded_bytes: random.u64(1..8 << 10),
         max_inline_duration: Duration::from_micros(random.u64(..300)),
         warm_cache_percent: random.u64(..60),

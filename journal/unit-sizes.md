@@ -1,0 +1,30 @@
+# The size of a shard unit
+
+## Problem
+
+At `tenth`, the change of hot services caused 13,350 slow and 702 failed searches in 17 s, while the tier was 44% idle (`where-time-goes.md`). Two indexes had 61% of them, and both had a full shard unit of 8 M rows.
+The index of 3 M rows had 6%, and the two smaller ones none to speak of, at the same 450 searches a second.
+
+## Options
+
+By calculation, for 8 M rows on one-core searchers. In its first 10 s a newly hot index needs about 0.6 cores per million rows, since every panel is new and no run has indexes. A call costs 0.8 ms, and a searcher loads 70 MB/s.
+
+| | Offload to the homes when saturated | **A small shard unit, and older rows always on their homes** |
+|---|---|---|
+| A saturated root's cost per search | 6 ms for 15 calls, against 9 ms for the scan. It needs other roots too. | 2 ms for 4 calls, and 2 ms for its own rows |
+| A new replica loads, and then builds indexes for | 360 MB in 5 s; 1.3 s | 45 MB in 0.7 s; 0.2 s |
+| Bytes for ten replicas | 3.6 GB | 0.5 GB |
+| Calls per search in a steady tier | 0, or about 20 for a drill-down step | 4 for a new search, and 1 or 2 for a repeated one, whose root caches the results of closed homes |
+| Copies of the searched columns | Up to four, and the home's | The home's replicas |
+
+The first was not built. Stripes, which give each of a fixed number of units every n-th segment, were rejected too: every search would call all of them, and no root could cache their results.
+
+## Design
+
+- A shard unit has the small segments and the newest 1 M rows per core. Its large segments already have their homes, which load them before they leave it.
+- A home has 1 to 2 M rows of one index and shard, times the square root of the cores. Before, a sparse index had homes of 0.25 to 0.5 M rows. The period's length follows the segment's density,
+  and its key is its first sequence number. So neighbours that round the density differently share slots, which an earlier attempt lacked (`cost-gates.md`).
+- Each search ends the shard unit between 0.75 and 1 M rows, by a hash of its shape. A new home therefore gets its searches over 15 s or more. This replaces the rule that started a slot on the replicas of its shard unit,
+  which applied only if no other index and no fetch had put the slot into the table.
+- No search is offloaded for its CPU time any more (`offloading.md`).
+- Units whose first two candidates are equal share one call, unless the root caches their results.
