@@ -153,7 +153,7 @@ impl<'a> PlacementRules<'a> {
             }
         }
         // Larger homes save calls, but a cache must hold several.
-        let home_rows = config.partition_rows.saturating_mul(self.core_count.isqrt());
+        let home_rows = config.partition_rows.saturating_mul(self.core_count.saturating_sub(1).isqrt() + 1);
         let unit = match row_count > max_local_rows / RANGE_ROW_DIVISOR {
             true => compute_shard_unit(uuid, shard),
             false => find_unit(table, index, shard),
