@@ -301,6 +301,18 @@ impl LoadRun {
             });
             join_all(throttles).await;
         };
+        let steal_cpu = async |process: &Process, (mean_pause_seconds, mean_run_seconds): (f64, f64)| {
+            let end_time = executor.get_time() + duration;
+            let sleep = |mean_seconds: f64| {
+                executor.sleep_seconds(-executor.draw_f64(f64::EPSILON..1.0).ln() * mean_seconds)
+            };
+            while executor.get_time() < end_time {
+                executor.pause_process(process.id);
+                sleep(mean_pause_seconds).await;
+                executor.resume_process(process.id);
+                sleep(mean_run_seconds).await;
+            }
+        };
         let fault_duration = FAULT_DURATION.min(duration);
         match self.options.disturbance {
             None => {}
@@ -310,17 +322,12 @@ impl LoadRun {
                 throttle_processes(&processes).await
             }
             Some(Disturbance::AllIndexersSlow) => throttle_processes(&indexers).await,
-            Some(Disturbance::StolenCpu) => {
-                let (id, end_time) = (indexers[indexers.len() - 1].id, executor.get_time() + duration);
-                let sleep = |mean_seconds: f64| {
-                    executor.sleep_seconds(-executor.draw_f64(f64::EPSILON..1.0).ln() * mean_seconds)
-                };
-                while executor.get_time() < end_time {
-                    executor.pause_process(id);
-                    sleep(0.02).await;
-                    executor.resume_process(id);
-                    sleep(0.013).await;
-                }
+            Some(Disturbance::StolenCpu) => steal_cpu(&indexers[indexers.len() - 1], (0.02, 0.013)).await,
+            Some(Disturbance::StolenSearcherCpu) => {
+                let pauses = searchers.iter().enumerate().map(|(index, process)| {
+                    steal_cpu(process, if index % 10 == 0 { (0.02, 0.08) } else { (0.008, 0.192) })
+                });
+                join_all(pauses).await;
             }
             Some(Disturbance::SlowDataPrefix) => store.add_slow_prefix("data-3/".to_owned(), duration),
             Some(Disturbance::SlowLogPrefix) => store.add_slow_prefix("log-1/".to_owned(), duration),

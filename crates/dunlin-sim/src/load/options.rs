@@ -13,6 +13,8 @@ pub enum Disturbance {
     AllIndexersSlow,
     /// One indexer loses 60% of its time, in pauses of 20 ms on average.
     StolenCpu,
+    /// One searcher in 10 loses 20% of its time in pauses of 20 ms on average, and the others 4% in pauses of 8 ms.
+    StolenSearcherCpu,
     /// One data prefix answers after 20 s.
     SlowDataPrefix,
     /// One log prefix answers after 20 s.
