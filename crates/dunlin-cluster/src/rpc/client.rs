@@ -39,8 +39,9 @@ const PING_SWEEP_COUNT: u32 = 2;
 const SUSPICION_SWEEP_COUNT: u32 = 4;
 /// It is closed, failing its calls, after this many.
 const SILENCE_SWEEP_COUNT: u32 = 8;
-/// An unused connection is closed after this many.
-const IDLE_SWEEP_COUNT: u32 = 120;
+/// An unused connection is closed after this many. A new one costs four round trips, and in a large tier a searcher calls
+/// most peers less than once a minute. Cloud firewalls forget an idle connection after 350 s.
+const IDLE_SWEEP_COUNT: u32 = 600;
 /// With 10% packet loss, about half of all handshakes need a retransmission.
 const REDUNDANT_PROBE_COUNT: usize = 4;
 /// Bounds the failed addresses of a node that never takes them.

@@ -36,7 +36,7 @@ const MAX_CALLS_PER_CONNECTION: usize = 65_536;
 /// With this many waiting calls, several usually end together, as writes do when the log confirms a slot.
 const MIN_CALLS_FOR_DEFERRED_WRITE: usize = 8;
 /// A client closes an idle connection sooner and pings while it waits, so a silent one is half-open.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(360);
 /// The pause after a failed accept, as when the process is out of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 

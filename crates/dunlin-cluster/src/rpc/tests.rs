@@ -110,7 +110,9 @@ async fn timeout_cancels_remote_handler() {
 #[tokio::test(start_paused = true)]
 async fn slow_call_outlasts_silence_and_idle_timeouts() {
     let fixture = Fixture::start().await;
-    assert_eq!(fixture.call(TestRequest::Sleep(TIMEOUT * 10), TIMEOUT * 11).await, Ok(Bytes::new()));
+    assert_eq!(fixture.call(TestRequest::Sleep(TIMEOUT * 20), TIMEOUT * 21).await, Ok(Bytes::new()));
+    assert!(fixture.environment.encode_metrics().unwrap().contains("rpc_outbound_connections 1"));
+    fixture.environment.sleep(TIMEOUT * 4).await;
     assert!(fixture.environment.encode_metrics().unwrap().contains("rpc_outbound_connections 1"));
     fixture.environment.sleep(TIMEOUT * 2).await;
     assert!(fixture.environment.encode_metrics().unwrap().contains("rpc_outbound_connections 0"));
