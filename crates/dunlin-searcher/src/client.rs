@@ -15,7 +15,7 @@ use dunlin_core::{
     Environment, ErrorKind, HashMap, HashSet, IndexUuid, MemoryReservation, MonotonicTime, NodeId, Result,
     ShardId, format_error,
 };
-use dunlin_protocol::{IndexMetadata, ViewRequirement};
+use dunlin_protocol::{IndexMetadata, Rpc, ViewRequirement};
 use dunlin_query::{AliasedIndexes, SearchRequest};
 use dunlin_views::{Resolved, StaleIndex};
 use futures::FutureExt;
@@ -509,7 +509,7 @@ impl SearchClient {
                 && set_unit.is_none()
                 && roots.first().is_some_and(|root| !self.peers.is_local(root));
             let hedging = Hedging::IfLate.enable_if(has_warm_hedge && is_recent && !options.wait_for_writes);
-            self.peers.run_hedged(&roots, hedging, call_root).await
+            self.peers.run_hedged(&roots, (RootRequest::METHOD, hedging), call_root).await
         };
         let timeout = options
             .timeout
@@ -596,13 +596,13 @@ impl SearchClient {
             // One that the leader has cut off is called only if the lookup below finds no other.
             holders.retain(|holder| holder.is_live());
             holders.sort_by_key(|holder| self.peers.is_suspect(holder.id));
-            match self.peers.run_hedged(&holders, Hedging::Never, call_holder).await {
+            match self.peers.run_hedged(&holders, (RootRequest::METHOD, Hedging::Never), call_holder).await {
                 Err(AttemptError::Refused(error)) if error.kind == ErrorKind::NotFound => {}
                 Err(AttemptError::Transport(_)) => {}
                 outcome => return outcome,
             }
             let holders = self.locate_holders(&id).await?;
-            self.peers.run_hedged(&holders, Hedging::Never, call_holder).await
+            self.peers.run_hedged(&holders, (RootRequest::METHOD, Hedging::Never), call_holder).await
         };
         match self.retry_within_timeout(call.options.timeout, attempt).await? {
             Resolved::Current(RootResponse { response }) => Ok(response),
@@ -668,7 +668,10 @@ impl SearchClient {
                 .await?
                 .map_err(|error| AttemptError::Transport(capacity_error.get_or_init(|| error).clone()))
         };
-        let result = self.peers.run_hedged(&candidates, Hedging::Never, call_candidate).await;
+        let result = self
+            .peers
+            .run_hedged(&candidates, (OpenPointInTimeRequest::METHOD, Hedging::Never), call_candidate)
+            .await;
         match (result, capacity_error.get()) {
             (Err(AttemptError::Transport(_)), Some(error)) => Err(error.clone().into()),
             (result, _) => result,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_core::{HashMap, MonotonicTime, Result, SegmentId, format_error};
+use dunlin_protocol::Rpc;
 use dunlin_query::SearchResult;
 use dunlin_scheduler::{InlineSlot, Lane, SearchClass, Ticket};
 use futures::FutureExt;
@@ -284,7 +285,7 @@ impl SearcherNode {
             // Each attempt has the whole `remaining_time` of the header.
             self.run_with_deadline(&request.header, move |_| {
                 self.peers
-                    .run_hedged(&group.candidates, group.hedging, attempt)
+                    .run_hedged(&group.candidates, (FetchRequest::METHOD, group.hedging), attempt)
                     .map(|result| reserve_received_rows(ticket, result))
             })
         });

@@ -48,11 +48,15 @@ impl Drop for CallTimer<'_> {
 
 impl SearcherNode {
     /// Sends `request` to `candidates`, as [`crate::peers::Peers::run_hedged`] does. This node's attempt awaits `serve`.
-    pub(crate) async fn call_leaf<T: TimedResponse, F: Future<Output = Result<T>>>(
+    pub(crate) async fn call_leaf<
+        T: TimedResponse,
+        R: Rpc<Response = Reply<T>>,
+        F: Future<Output = Result<T>>,
+    >(
         &self,
         ticket: &Ticket,
         (candidates, hedging): (&[Arc<Member>], Hedging),
-        request: &impl Rpc<Response = Reply<T>>,
+        request: &R,
         serve: impl Fn() -> F,
     ) -> Result<T> {
         let (environment, serve) = (&self.environment, &serve);
@@ -70,8 +74,11 @@ impl SearcherNode {
             times.extend_total_time(Phase::Transit, environment.get_monotonic_time() - start_time);
             Ok((member.id, times, response))
         };
-        let (leaf, times, response) =
-            self.peers.run_hedged(candidates, hedging, attempt).await.map_err(AttemptError::into_error)?;
+        let (leaf, times, response) = self
+            .peers
+            .run_hedged(candidates, (R::METHOD, hedging), attempt)
+            .await
+            .map_err(AttemptError::into_error)?;
         (timer.leaf, timer.times) = (Some(leaf), Some(times));
         Ok(response)
     }

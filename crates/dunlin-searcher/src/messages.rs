@@ -16,7 +16,7 @@ use dunlin_views::Resolved;
 use serde::{Deserialize, Serialize};
 
 use crate::fill::SegmentSource;
-use crate::peers::Reply;
+use crate::peers::{ROOT_METHOD, Reply};
 use crate::pinned::{EndCause, PinnedSnapshot, PointInTimeId};
 use crate::scroll_state::{ScrollState, ScrollValueKey};
 use crate::units::SegmentPlacement;
@@ -57,7 +57,7 @@ fn estimate_root_bytes(reply: &Reply<Resolved<RootResponse>>) -> usize {
 }
 
 // Decoding a listing of fields takes about 0.1 s for each compressed MB.
-declare_rpc!(302, RootRequest => Reply<Resolved<RootResponse>>, policy = Refusable, max_inline_response_bytes = 256 << 10, uncompressed_bytes = estimate_root_bytes);
+declare_rpc!(ROOT_METHOD, RootRequest => Reply<Resolved<RootResponse>>, policy = Refusable, max_inline_response_bytes = 256 << 10, uncompressed_bytes = estimate_root_bytes);
 
 /// A segment, with what decides where its bytes are cached.
 #[derive(Clone, Debug, Serialize, Deserialize)]

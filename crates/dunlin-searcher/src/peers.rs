@@ -4,6 +4,8 @@
 //! long one takes: a search may rightly wait seconds for the store or a failover. Every request is read-only
 //! or idempotent, so a wrong judgement costs one duplicate.
 
+mod hedge_policy;
+
 use std::iter::successors;
 use std::pin::pin;
 use std::sync::{Arc, Weak};
@@ -21,6 +23,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 
+use self::hedge_policy::HedgePolicy;
 use crate::SearcherConfig;
 use crate::topology::{Topology, TopologyTracker};
 use crate::units::SegmentPlacement;
@@ -46,16 +49,15 @@ const ABANDON_DELAY: Duration = Duration::from_secs(2);
 const PROBE_DELAY_FACTOR: u32 = 2;
 const MAX_PROBE_DELAY: Duration = Duration::from_millis(400);
 const DURATION_SAMPLE_WEIGHT: f64 = 1.0 / 16.0;
-/// One in this many requests may be hedged for being slow, so that hedges cannot cause an overload.
-const REQUESTS_PER_SLOW_HEDGE: u32 = 16;
-const MAX_HEDGE_CREDIT: u32 = 50 * REQUESTS_PER_SLOW_HEDGE;
-/// The same for probes, of which an overload would otherwise add one to almost every request. A request that has waited
-/// for `PROBE_TIMEOUT` is exempt.
+/// One in this many requests may cause a probe. An overload would otherwise add one to almost every request. A request
+/// that has waited for `PROBE_TIMEOUT` is exempt.
 const REQUESTS_PER_PROBE: u32 = 16;
 const MAX_PROBE_DEBT: u32 = 32 * REQUESTS_PER_PROBE;
 /// The number of nodes that one request is offered to.
 pub(crate) const MAX_ATTEMPT_COUNT: usize = 4;
 
+/// The method of requests to a root.
+pub(crate) const ROOT_METHOD: u16 = 302;
 /// The method of requests for chunks.
 pub(crate) const FILL_METHOD: u16 = 305;
 
@@ -131,7 +133,6 @@ fn decay_duration(
 #[derive(Default)]
 struct State {
     peers: HashMap<NodeId, Peer>,
-    hedge_credit: u32,
     /// Each request lowers it by 1, and each probe raises it by `REQUESTS_PER_PROBE`.
     probe_debt: u32,
     /// The slowest recent answer to a probe, and when it arrived.
@@ -148,6 +149,7 @@ pub(crate) struct Peers {
     pub topology: TopologyTracker,
     probe_delay: Duration,
     state: Mutex<State>,
+    hedge_policy: Mutex<HedgePolicy>,
     hedge_count: Counter,
 }
 
@@ -189,7 +191,8 @@ impl Peers {
             topology: TopologyTracker::new(membership.clone()),
             membership,
             probe_delay: config.probe_delay,
-            state: Mutex::new(State { hedge_credit: MAX_HEDGE_CREDIT, ..State::default() }),
+            state: Mutex::default(),
+            hedge_policy: Mutex::new(HedgePolicy::new(config.probe_delay)),
             hedge_count: environment.register_metric("search_hedges", help, Counter::default()),
         })
     }
@@ -345,7 +348,7 @@ impl Peers {
         decay_duration(slowest_probe, SLOW_PROBE_HALF_LIFE, now).max(self.probe_delay)
     }
 
-    /// The time after which a request is late.
+    /// The time after which the peer of a request is probed.
     fn get_first_check_delay(&self) -> Duration {
         let usual_delay = (self.state.lock().request_duration * PROBE_DELAY_FACTOR).min(MAX_PROBE_DELAY);
         self.get_probe_delay().max(usual_delay)
@@ -402,41 +405,36 @@ impl Peers {
         }
     }
 
-    /// Returns when `hedging` calls for a hedge of a request to `member`, if the budget has room for one.
-    async fn wait_until_slow(self: &Arc<Self>, member: &Arc<Member>, hedging: Hedging) {
-        if hedging == Hedging::IfLate {
-            {
-                let mut state = self.state.lock();
-                state.hedge_credit = (state.hedge_credit + 1).min(MAX_HEDGE_CREDIT);
-            }
-            self.environment.sleep(self.get_first_check_delay()).await;
-            // The request may be cancelled, and then no response tells how slow it was.
-            let now = self.environment.get_monotonic_time();
-            self.update_peer(member.id, |peer| peer.delay = (peer.get_delay(now).max(self.probe_delay), now));
-            let mut state = self.state.lock();
-            if let Some(credit) = state.hedge_credit.checked_sub(REQUESTS_PER_SLOW_HEDGE) {
-                state.hedge_credit = credit;
-                return;
-            }
-        }
-        std::future::pending().await
-    }
-
-    /// Returns when a request to `member` should also be sent to another node.
-    async fn wait_for_hedge(self: &Arc<Self>, member: &Arc<Member>, hedging: Hedging) {
-        tokio::select! {
-            biased;
-            () = self.wait_until_slow(member, hedging) => {}
-            () = self.wait_until_unresponsive(member), if !self.is_local(member) => {}
+    /// Returns when a request to `member` has waited for `delay` more than one to `next_member` would, if the budget has
+    /// room for a hedge. Sets `is_late` either way.
+    async fn wait_until_late(
+        &self,
+        [member, next_member]: [&Member; 2],
+        delay: Duration,
+        is_late: &mut bool,
+    ) {
+        let start_time = self.environment.get_monotonic_time();
+        let next_delay = self.update_peer(next_member.id, |peer| peer.get_delay(start_time));
+        let delay = delay + next_delay.max(estimate_queue_delay(next_member));
+        self.environment.sleep(delay).await;
+        *is_late = true;
+        // The request may be cancelled, and then no response tells how slow it was.
+        let now = self.environment.get_monotonic_time();
+        self.update_peer(member.id, |peer| {
+            peer.delay = (peer.get_delay(now).max(delay.min(self.probe_delay)), now)
+        });
+        if !self.hedge_policy.lock().reserve_hedge() {
+            std::future::pending().await
         }
     }
 
     /// Runs `attempt` on the first of `candidates`, and on the next whenever the latest fails to answer.
-    /// Earlier attempts keep running, and the first result wins. `hedging` applies to the first attempt.
+    /// Earlier attempts keep running, and the first result wins. `hedging` applies to the first attempt, which calls
+    /// `method`.
     pub(crate) async fn run_hedged<'a, T, F: Future<Output = Result<T, AttemptError>>>(
         self: &Arc<Self>,
         candidates: &'a [Arc<Member>],
-        mut hedging: Hedging,
+        (method, hedging): (u16, Hedging),
         attempt: impl Fn(&'a Arc<Member>) -> F,
     ) -> Result<T, AttemptError> {
         let mut attempts = FuturesUnordered::new();
@@ -448,6 +446,9 @@ impl Peers {
             Hedging::IfLate => 2,
             Hedging::Never => usize::MAX,
         };
+        let hedge_delay =
+            (hedging == Hedging::IfLate).then(|| self.hedge_policy.lock().start_request(method));
+        let (mut pending_delay, mut is_late) = (hedge_delay, false);
         loop {
             let latest = untried.next();
             if let Some(member) = latest {
@@ -456,11 +457,18 @@ impl Peers {
             } else if attempts.is_empty() {
                 break;
             }
-            let hedging = std::mem::replace(&mut hedging, Hedging::Never);
+            let delay = pending_delay.take();
             let timer = async {
-                match latest {
-                    Some(member) if untried.len() > 0 => self.wait_for_hedge(member, hedging).await,
-                    _ => self.wait_until_abandoned(&running).await,
+                let Some((member, next_member)) = latest.zip(untried.as_slice().first()) else {
+                    return self.wait_until_abandoned(&running).await;
+                };
+                let late =
+                    self.wait_until_late([member, next_member], delay.unwrap_or_default(), &mut is_late);
+                tokio::select! {
+                    biased;
+                    () = late, if delay.is_some() => {}
+                    () = self.wait_until_unresponsive(member), if !self.is_local(member) => {}
+                    else => std::future::pending().await,
                 }
             };
             let completed = tokio::select! {
@@ -483,7 +491,14 @@ impl Peers {
                                 untried = [].iter();
                             }
                         }
-                        outcome => return outcome,
+                        outcome => {
+                            if hedge_delay.is_some() && outcome.is_ok() {
+                                let exceeded_delay =
+                                    hedge_delay.filter(|_| is_late && node == candidates[0].id);
+                                self.hedge_policy.lock().record_answer(method, exceeded_delay);
+                            }
+                            return outcome;
+                        }
                     }
                 }
             }

@@ -5,6 +5,7 @@ mod cluster;
 mod cold_reads;
 mod consistency;
 mod faults;
+mod hedging;
 mod offloading;
 mod owner;
 mod owner_fetches;
