@@ -1,5 +1,5 @@
-//! What a search spends its time on, on its root and on its slowest leaf. No decision depends on these times, except on
-//! [`Phase::Cpu`] and [`Phase::LeafCpu`].
+//! What a search spends its time on, on its root and on its slowest leaf. Only admission depends on these times: on the CPU
+//! time, and on the waits for cores.
 
 use std::time::Duration;
 

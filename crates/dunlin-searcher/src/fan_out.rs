@@ -1,9 +1,10 @@
 //! What a root knows of an index with several shards. See `journal/fan-out.md` and `journal/cost-gates.md`.
 //!
 //! Its searches need an answer from every shard, so a refusal by one replica wastes the work of all the others. Each
-//! root therefore bounds their calls in progress, and in a congested tier also their expected cost. The excess waits here,
+//! root therefore bounds their calls in progress, and while they wait for cores also their expected cost. The excess waits here,
 //! where it has cost nothing yet, and replicas refuse only if their queue is long nevertheless. Each such refusal lowers the
-//! bound, and each answer raises it again. Costly searches have gates of their own, so they delay no cheap one here.
+//! bound, which rises again with each answer, and within seconds once searches no longer wait for cores.
+//! Costly searches have gates of their own, so they delay no cheap one here.
 //!
 //! Invariant: a search is refused only while others are answered. If none is, the cause is an outage and not the load.
 
@@ -18,7 +19,7 @@ use dunlin_scheduler::{GatePermit, PriorityGate, SearchPriority};
 use parking_lot::Mutex;
 
 pub(crate) use self::costs::CostClass;
-use self::costs::CostModel;
+use self::costs::{CostModel, Weights};
 use crate::shard_kinds::ShardKinds;
 use crate::topology::Topology;
 use crate::units::compute_shard_unit;
@@ -37,10 +38,6 @@ const MIN_SEARCHES_PER_CORE: usize = 4;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(6);
 /// Without an answer for this long, the queue grows because of an outage.
 const MAX_ANSWER_GAP: Duration = Duration::from_secs(1);
-/// The factors by which a replica's refusal and an answer change the weight of a call. At most one search in 20 is then
-/// refused after it has started.
-const REFUSAL_WEIGHT_FACTOR: f32 = 1.25;
-const ANSWER_WEIGHT_FACTOR: f32 = 0.99;
 /// The time in which the coordinator gives a new shard its replicas.
 const NEW_SHARD_PERIOD: Duration = Duration::from_secs(3);
 
@@ -55,8 +52,6 @@ pub(crate) struct FanOut {
 #[derive(Default)]
 struct State {
     answer_time: MonotonicTime,
-    /// A call takes this many permits more than one.
-    added_weight: f32,
     costs: CostModel,
     /// The shard count before the index last grew, and the time until which its new shards borrow replicas.
     growth: (usize, MonotonicTime),
@@ -72,8 +67,6 @@ pub(crate) struct FanOutRequest {
     pub root_share: Option<f64>,
     /// Whether requests have lately waited for this node's cores or for a peer.
     pub is_congested: bool,
-    /// Whether a searcher also uses most of its cores.
-    pub is_saturated: bool,
 }
 
 impl FanOut {
@@ -124,14 +117,15 @@ impl FanOut {
     /// Returns the gate of `request` and its number of permits.
     fn select_gate(&self, request: FanOutRequest, now: MonotonicTime) -> (&PriorityGate, usize) {
         let state = &mut *self.state.lock();
-        let (cost, weight) =
-            (state.costs.get_mean_cost(request.class), state.costs.update_weight(request.is_saturated, now));
+        let (cost, Weights { cost_weight, call_weight }) =
+            (state.costs.get_mean_cost(request.class), state.costs.update_weights(now));
         let call_count = match request.root_share {
             None => request.shard_count.min(MAX_CALLS_PER_CORE / MIN_SEARCHES_PER_CORE),
             Some(_) => 1,
         };
-        let call_permits = (call_count as f32 * (1.0 + state.added_weight)).min(MAX_CALLS_PER_CORE as f32);
-        let cost_permits = cost.div_duration_f64(PERMIT_COST) * weight * request.root_share.unwrap_or(1.0);
+        let call_permits = (call_count as f64 * call_weight).min(MAX_CALLS_PER_CORE as f64);
+        let cost_permits =
+            cost.div_duration_f64(PERMIT_COST) * cost_weight * request.root_share.unwrap_or(1.0);
         let count = (call_permits as usize)
             .max((cost_permits as usize).min(self.permit_count / MIN_SEARCHES_PER_GATE));
         (&self.gates[MAX_GATE_COSTS.partition_point(|max_cost| *max_cost < cost)], count)
@@ -141,16 +135,21 @@ impl FanOut {
         self.state.lock().costs.record_cost(class, cost, is_answered);
     }
 
-    pub(crate) fn record_answer(&self, now: MonotonicTime) {
+    /// For a search that has waited `core_wait` for the cores of its root and its slowest leaf.
+    pub(crate) fn record_answer(&self, core_wait: Duration, now: MonotonicTime) {
         let mut state = self.state.lock();
-        (state.answer_time, state.added_weight) =
-            (now, ((1.0 + state.added_weight) * ANSWER_WEIGHT_FACTOR - 1.0).max(0.0));
+        state.answer_time = now;
+        state.costs.record_answer(core_wait);
+    }
+
+    /// For a search that has failed or was cancelled, so that its leaves may have waited longer than `core_wait`.
+    pub(crate) fn record_failure(&self, core_wait: Duration) {
+        self.state.lock().costs.record_failure(core_wait);
     }
 
     pub(crate) fn record_replica_refusal(&self, shard_count: usize) {
-        let weight = &mut self.state.lock().added_weight;
-        *weight = ((1.0 + *weight) * REFUSAL_WEIGHT_FACTOR - 1.0)
-            .min((MAX_CALLS_PER_CORE / shard_count.max(1)).max(MIN_SEARCHES_PER_CORE) as f32);
+        let max_call_weight = 1 + (MAX_CALLS_PER_CORE / shard_count.max(1)).max(MIN_SEARCHES_PER_CORE);
+        self.state.lock().costs.record_refusal(max_call_weight as f64);
     }
 
     /// Returns how many of the first shards of `index` are searched on their own replicas. A new shard of a busy index
@@ -185,7 +184,7 @@ mod tests {
     use super::*;
 
     fn create_request(shard_count: usize) -> FanOutRequest {
-        FanOutRequest { shard_count, is_congested: true, is_saturated: true, ..FanOutRequest::default() }
+        FanOutRequest { shard_count, is_congested: true, ..FanOutRequest::default() }
     }
 
     #[tokio::test(start_paused = true)]
@@ -201,7 +200,7 @@ mod tests {
             [(short_timeout, short_timeout), (Duration::MAX, QUEUE_TIMEOUT)]
         {
             let start_time = environment.get_monotonic_time();
-            fan_out.record_answer(start_time + expected_timeout / 2);
+            fan_out.record_answer(Duration::ZERO, start_time + expected_timeout / 2);
             assert_eq!(admit_search(max_timeout).await.err().unwrap().kind, ErrorKind::Overloaded);
             assert_eq!(environment.get_monotonic_time() - start_time, expected_timeout);
         }
@@ -221,7 +220,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn congestion_bounds_searches_by_their_cost_and_costly_ones_delay_no_cheap_one() {
+    async fn waits_for_cores_bound_searches_by_their_cost_and_costly_ones_delay_no_cheap_one() {
         let environment = &Environment::create_seeded(0);
         let fan_out = &FanOut::new(environment);
         let [cheap, costly] = [(1, 32), (1 << 40, 900)].map(|(end, cost_millis)| {
@@ -229,18 +228,18 @@ mod tests {
             fan_out.record_cost(class, Duration::from_millis(cost_millis), true);
             FanOutRequest { class, ..create_request(4) }
         });
-        let count_after_period = async |is_saturated| {
-            for _ in 0..200 {
+        let count_after_period = async |core_wait_millis: [u64; 3]| {
+            for step in 0..200 {
                 environment.sleep(Duration::from_millis(100)).await;
-                fan_out
-                    .select_gate(FanOutRequest { is_saturated, ..cheap }, environment.get_monotonic_time());
+                let now = environment.get_monotonic_time();
+                fan_out.record_answer(Duration::from_millis(core_wait_millis[step % 3]), now);
+                fan_out.select_gate(cheap, now);
             }
-            [cheap, costly].map(|request| {
-                count_admitted(environment, fan_out, FanOutRequest { is_saturated, ..request })
-            })
+            [cheap, costly].map(|request| count_admitted(environment, fan_out, request))
         };
-        assert_eq!(count_after_period(false).await, [32, 32]);
-        assert_eq!(count_after_period(true).await, [8, 2]);
+        // A slow searcher, or the precedence of short searches, delays only some.
+        assert_eq!(count_after_period([0, 0, 900]).await, [32, 32]);
+        assert_eq!(count_after_period([200; 3]).await, [8, 2]);
         let costly_searches = (0..2).map(|_| fan_out.admit_search(environment, costly, Duration::MAX));
         let permits = futures::future::try_join_all(costly_searches).await.unwrap();
         assert_eq!([cheap, costly].map(|request| count_admitted(environment, fan_out, request)), [8, 0]);
@@ -249,7 +248,7 @@ mod tests {
             count_admitted(environment, fan_out, FanOutRequest { root_share: Some(0.25), ..cheap }),
             32
         );
-        assert_eq!(count_after_period(false).await, [32, 32]);
+        assert_eq!(count_after_period([0; 3]).await, [32, 32]);
     }
 
     #[tokio::test]
@@ -258,7 +257,22 @@ mod tests {
         let count_permits = || fan_out.select_gate(create_request(8), MonotonicTime::default()).1;
         (0..100).for_each(|_| fan_out.record_replica_refusal(8));
         assert_eq!(count_permits(), MAX_CALLS_PER_CORE);
-        (0..300).for_each(|_| fan_out.record_answer(MonotonicTime::default()));
+        (0..300).for_each(|_| fan_out.record_answer(Duration::from_secs(1), MonotonicTime::default()));
         assert_eq!(count_permits(), 8);
+    }
+
+    #[tokio::test]
+    async fn root_with_few_searches_restores_its_bound_within_seconds_after_an_overload() {
+        for (core_wait, is_restored) in [(Duration::ZERO, true), (Duration::from_secs(1), false)] {
+            let fan_out = FanOut::new(&Environment::create_seeded(0));
+            (0..100).for_each(|_| fan_out.record_replica_refusal(32));
+            let search_at = |step: u32| {
+                let now = MonotonicTime(Duration::from_millis(330) * step);
+                fan_out.record_answer(core_wait, now);
+                fan_out.select_gate(create_request(32), now).1
+            };
+            let permit_counts = Vec::from_iter((1..=15).map(search_at));
+            assert_eq!(permit_counts[14], if is_restored { 32 } else { MAX_CALLS_PER_CORE });
+        }
     }
 }

@@ -1,9 +1,7 @@
 //! Passes the searches of one index with several shards through their [`FanOut`], and tells it what they cost.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use dunlin_cluster::Role;
 use dunlin_core::Result;
 use dunlin_query::RequestKind;
 use dunlin_scheduler::Phase;
@@ -14,32 +12,29 @@ use super::RootSearch;
 use crate::SearchResponse;
 use crate::config::RECENT_SPAN;
 use crate::fan_out::{CostClass, FanOut, FanOutRequest};
-use crate::replicas::TRANSFERRED_BYTES_PER_CPU_SECOND;
 use crate::routing::can_search_by_shard;
-
-/// While every searcher uses less of its cores, searches wait for something that a bound on their cost does not relieve.
-const MIN_SATURATED_LOAD_PERCENT: u8 = 50;
 
 /// Records the cost of an admitted search when it ends, also if it is cancelled.
 struct CostRecorder<'a> {
     search: &'a RootSearch<'a>,
     fan_out: &'a FanOut,
     class: CostClass,
-    is_recent: bool,
     is_answered: bool,
 }
 
 impl Drop for CostRecorder<'_> {
     fn drop(&mut self) {
         let (ticket, now) = (self.search.ticket, self.search.node.environment.get_monotonic_time());
-        let mut cost = ticket.get_total_cpu_time();
-        if self.is_recent {
-            let loaded_bytes = ticket.limits.read_counts.lock().loaded_bytes;
-            cost += Duration::from_secs_f64(loaded_bytes as f64 / TRANSFERRED_BYTES_PER_CPU_SECOND);
-        }
-        self.fan_out.record_cost(self.class, cost, self.is_answered);
-        if self.is_answered {
-            self.fan_out.record_answer(now);
+        let leaf_times = ticket.get_leaf_calls().slowest_times;
+        // A saturated event loop shows as time in transit.
+        let core_wait = [Phase::Queue, Phase::PoolQueue, Phase::Transit]
+            .into_iter()
+            .map(|phase| ticket.get_phase_time(phase) + leaf_times.get_phase_time(phase))
+            .sum();
+        self.fan_out.record_cost(self.class, ticket.get_total_cpu_time(), self.is_answered);
+        match self.is_answered {
+            true => self.fan_out.record_answer(core_wait, now),
+            false => self.fan_out.record_failure(core_wait),
         }
     }
 }
@@ -73,23 +68,18 @@ impl RootSearch<'_> {
         let Some(fan_out) = fan_out.as_deref() else { return self.search_own_views(None, start_time).await };
         let class = CostClass::new(request, ticket.priority, time_range);
         let is_congested = node.scheduler.is_congested() || node.peers.has_delayed_peer();
-        let is_saturated = is_congested && {
-            let state = node.peers.membership.get_state();
-            state.list_members(Role::Searcher).any(|member| member.load_percent >= MIN_SATURATED_LOAD_PERCENT)
-        };
         let fan_out_request = FanOutRequest {
             class,
             priority: ticket.priority,
             shard_count: indexes[0].shards.len(),
             root_share: (!is_by_shard).then(|| self.compute_root_share()),
             is_congested,
-            is_saturated,
         };
         let admission = fan_out.admit_search(environment, fan_out_request, (self.deadline - start_time) / 2);
         // The permit also covers the fallback below, so that failures let no more searches in.
         let permit = ticket.measure_phase(Phase::Leaves, admission).await?;
         ticket.set_bounded(permit.is_some());
-        let mut recorder = CostRecorder { search: self, fan_out, class, is_recent, is_answered: false };
+        let mut recorder = CostRecorder { search: self, fan_out, class, is_answered: false };
         let searched = match is_by_shard && permit.is_some() {
             true => Box::pin(self.search_by_shard(fan_out)).await?,
             false => None,
