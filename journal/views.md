@@ -29,7 +29,7 @@ together. Any other index lags, and a view refreshes it up to exactly the visibl
   duplicated behind a second lock that nothing slow holds. An unchanged check costs 0.9 µs of CPU, a local RPC included.
 - **A view that must be committed cannot wait for "no fresh segment"**, because ticks keep making them. It takes a view, pins its fresh
   segments, and the next commit uploads them even if a merge has replaced them since.
-- **A stuck tick must not serve old views silently.** Each advance records when it sampled the log. Past two intervals, a check
+- **A stuck tick must not serve old views silently.** Each advance records when it sampled the log. Past 4 s ([two intervals at first](owner-capacity.md)), a check
   forces an advance and waits.
 
 ## Serving segment bytes
@@ -44,4 +44,4 @@ preloads (1.5 and 10 million lines), so the share is the only comparable figure.
 
 The first version also limited only the bytes in flight to searchers. On separate machines, 20 cold searchers pulled about 100 MB/s
 from each indexer, acknowledgements took seconds, and late heartbeats caused failovers. Chunks are now paced, and the rate follows
-the event loop's lag. The constants (15 MB/s per core, 25 ms of lag) are estimates from that one run.
+the event loop's lag. The constants (15 MB/s per core, 25 ms of lag) are estimates from that one run. [A budget](owner-capacity.md) has replaced that pacing.

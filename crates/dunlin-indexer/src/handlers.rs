@@ -118,7 +118,7 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
         node.wait_for_shard(request.view.shard).await?.grant_read_lease(&request).await
     });
     register_handler(node, server, |node, request: ReadChunksRequest| async move {
-        let chunks = node.segments.serve_chunks(&request.chunks).await;
+        let chunks = node.segments.serve_chunks(&request).await;
         node.metrics.served_chunk_bytes.inc_by(chunks.iter().flatten().map(|bytes| bytes.len() as u64).sum());
         node.metrics.declined_chunks.inc_by(chunks.iter().filter(|chunk| chunk.is_none()).count() as u64);
         Ok(chunks.into())

@@ -152,9 +152,11 @@ pub enum SegmentListUpdate {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadChunksRequest {
     pub chunks: Vec<(SegmentId, ChunkRange)>,
+    /// Whether the caller can read them from the store instead.
+    pub is_stored: bool,
 }
 
-// `None` for a chunk that the owner does not hold or, if it is committed, declines to serve now.
+// `None` for a chunk that the owner does not hold or, with `is_stored`, declines to serve now.
 declare_rpc!(121, ReadChunksRequest => crate::Compressed<Vec<Option<Bytes>>>);
 
 /// Reads rows from the same caches. One row needs every column of its row group, a thousand times its own size.

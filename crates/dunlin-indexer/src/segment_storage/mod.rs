@@ -29,6 +29,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use self::pacer::Pacer;
 pub(crate) use self::resident::PendingUpload;
 use self::resident::ResidentSegments;
+use self::serving::ServingBudget;
 use crate::IndexerConfig;
 use crate::accounting::ByteCounter;
 use crate::format::format_object_key;
@@ -66,9 +67,7 @@ pub(crate) struct SegmentStorage {
     pub resident: Arc<ResidentSegments>,
     /// The nodes that have just handed these shards over. Their caches answer faster than the store.
     previous_owners: Mutex<HashMap<ShardId, Address>>,
-    serving_pacer: Mutex<Pacer>,
-    /// Counts the part of that traffic which does not wait for the rest.
-    urgent_pacer: Mutex<Pacer>,
+    serving_budget: Mutex<ServingBudget>,
     /// Of chunks being read for searchers.
     pending_bytes: ByteCounter,
     /// The same two limits for chunks that are read to decode rows for searchers.
@@ -87,6 +86,10 @@ pub(crate) struct SegmentStorage {
 pub(crate) struct PinnedSegment {
     pub entry: Arc<SegmentEntry>,
     pub _upload: Option<Arc<PendingUpload>>,
+}
+
+fn compute_node_rate(environment: &Environment, bytes_per_core_second: u64) -> f64 {
+    bytes_per_core_second.max(1) as f64 * environment.get_core_count() as f64
 }
 
 fn add_object_key(error: Error, entry: &SegmentEntry) -> Error {
@@ -119,9 +122,8 @@ impl SegmentStorage {
         rpc_client: RpcClient,
         config: &IndexerConfig,
     ) -> Self {
-        let create_pacer = |core_rate: u64| {
-            Mutex::new(Pacer::new(core_rate.max(1) as f64 * environment.get_core_count() as f64))
-        };
+        let create_pacer = |core_rate| Mutex::new(Pacer::new(compute_node_rate(environment, core_rate)));
+        let serving_rate = compute_node_rate(environment, config.served_bytes_per_core_second);
         Self {
             environment: environment.clone(),
             resident: Arc::new(ResidentSegments::new(
@@ -133,8 +135,7 @@ impl SegmentStorage {
             cache,
             rpc_client,
             previous_owners: Mutex::default(),
-            serving_pacer: create_pacer(config.served_bytes_per_core_second),
-            urgent_pacer: create_pacer(config.served_bytes_per_core_second.saturating_mul(2)),
+            serving_budget: Mutex::new(ServingBudget::new(serving_rate)),
             pending_bytes: ByteCounter::default(),
             row_pacer: create_pacer(rows::READ_BYTES_PER_CORE_SECOND),
             pending_row_bytes: ByteCounter::default(),
@@ -154,10 +155,15 @@ impl SegmentStorage {
     }
 
     /// A node forgets a shard's previous owner before it hands the shard on, so these requests form no cycle.
-    async fn read_from_previous_owner(&self, segment: SegmentId, chunk: ChunkRange) -> Option<Bytes> {
+    async fn read_from_previous_owner(
+        &self,
+        segment: SegmentId,
+        chunk: ChunkRange,
+        is_stored: bool,
+    ) -> Option<Bytes> {
         let address = self.previous_owners.lock().get(&segment.shard).cloned();
         let address = address.filter(|_| chunk.length <= MAX_PEER_READ_BYTES)?;
-        let request = ReadChunksRequest { chunks: vec![(segment, chunk)] };
+        let request = ReadChunksRequest { chunks: vec![(segment, chunk)], is_stored };
         let response = self.rpc_client.call(&address, &request, PEER_READ_TIMEOUT).await;
         response.inspect_err(|_| self.set_previous_owner(segment.shard, None)).ok()?.value.pop()?
     }
@@ -216,7 +222,7 @@ impl SegmentStorage {
         fills_cache: bool,
     ) -> Result<(ChunkRange, Bytes)> {
         let segment = entry.summary.id;
-        if let Some((bytes, _)) = self.resident.get_chunk(segment, chunk) {
+        if let Some(bytes) = self.resident.get_chunk(segment, chunk) {
             return Ok((chunk, bytes));
         }
         // It was verified on entry, and a batch of look-ups may need hundreds of chunks.
@@ -232,11 +238,14 @@ impl SegmentStorage {
                 if fills_cache { self.cache.insert_in_memory(segment, chunk.offset, bytes) } else { bytes },
             ));
         }
-        let bytes =
-            match self.read_from_previous_owner(segment, chunk).await.filter(|bytes| verify(bytes).is_ok()) {
-                Some(bytes) => bytes,
-                None => self.read_stored_chunk(entry, chunk).await?,
-            };
+        let bytes = match self
+            .read_from_previous_owner(segment, chunk, true)
+            .await
+            .filter(|bytes| verify(bytes).is_ok())
+        {
+            Some(bytes) => bytes,
+            None => self.read_stored_chunk(entry, chunk).await?,
+        };
         if fills_cache {
             self.cache.insert(segment, chunk.offset, bytes.clone());
         }
@@ -270,7 +279,7 @@ impl SegmentStorage {
         let length = u32::try_from(byte_count)
             .map_err(|_| format_error!(Corrupt, "a range of segment {id} has {byte_count} bytes"))?;
         let range = ChunkRange { offset: range.start, length };
-        if let Some((bytes, _)) = self.resident.get_chunk(id, range) {
+        if let Some(bytes) = self.resident.get_chunk(id, range) {
             return Ok((bytes, false));
         }
         if let Some(bytes) = self.cache.get_from_disk(id, range).await {

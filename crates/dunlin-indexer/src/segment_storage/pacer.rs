@@ -1,4 +1,4 @@
-//! Limits on the rates at which segment bytes are sent to searchers and read in the background.
+//! Limits on the rates at which segment bytes are read for searchers' fetches and in the background.
 
 use std::time::Duration;
 

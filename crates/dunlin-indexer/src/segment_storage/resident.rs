@@ -26,7 +26,6 @@ const MAX_SPILL_COUNT: usize = 512;
 
 struct ResidentSegment {
     bytes: Bytes,
-    is_stored: bool,
     /// `None` while an upload holds the segment.
     reservation: Option<Reservation>,
 }
@@ -70,7 +69,6 @@ impl Drop for PendingUpload {
         if self.is_on_disk {
             state.segments.remove(&self.id);
         } else if let Some(segment) = state.segments.get_mut(&self.id) {
-            segment.is_stored = self.location.get().is_some();
             segment.reservation = Some(owner.idle_bytes.reserve_bytes(self.bytes.len()));
             let spill_time = owner.environment.get_monotonic_time() + MAX_RESIDENCE;
             state.spill_queue.push_back((spill_time, self.id));
@@ -91,7 +89,7 @@ impl ResidentSegments {
         let (id, is_fresh) = (entry.summary.id, entry.location == SegmentLocation::Fresh);
         let is_small = bytes.len() <= MAX_SMALL_SEGMENT_BYTES;
         if is_fresh {
-            let segment = ResidentSegment { bytes: bytes.clone(), is_stored: false, reservation: None };
+            let segment = ResidentSegment { bytes: bytes.clone(), reservation: None };
             self.state.lock().segments.insert(id, segment);
         }
         Arc::new(PendingUpload {
@@ -104,14 +102,11 @@ impl ResidentSegments {
         })
     }
 
-    /// Also returns whether the store has the segment.
-    pub(crate) fn get_chunk(&self, id: SegmentId, chunk: ChunkRange) -> Option<(Bytes, bool)> {
+    pub(crate) fn get_chunk(&self, id: SegmentId, chunk: ChunkRange) -> Option<Bytes> {
         let state = self.state.lock();
-        let (bytes, is_stored) = match state.segments.get(&id) {
-            Some(segment) => (&segment.bytes, segment.is_stored),
-            None => (state.announced.get(&id)?, false),
-        };
-        Some((bytes.slice_ref(bytes.get_chunk(chunk)?), is_stored))
+        let bytes =
+            state.segments.get(&id).map(|segment| &segment.bytes).or_else(|| state.announced.get(&id))?;
+        Some(bytes.slice_ref(bytes.get_chunk(chunk)?))
     }
 
     pub(crate) fn set_announced_bytes(&self, id: SegmentId, bytes: Option<Bytes>) {

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use dunlin_core::{ChunkRange, FetchedRow, HashMap, SegmentId, SegmentSummary, format_error};
 use dunlin_protocol::ReadRowsRequest;
 use dunlin_segment::{ReadError, SegmentReader};
-use futures::future::join_all;
 use futures::{StreamExt, stream};
 
 use super::SegmentStorage;
@@ -92,13 +91,13 @@ impl SegmentStorage {
         if self.row_pacer.lock().get_delay(now) > MAX_PACER_DELAY {
             return None;
         }
-        let read_chunk = |&chunk: &ChunkRange| async move {
-            if let Some((bytes, _)) = self.resident.get_chunk(segment, chunk) {
-                return Some((chunk, bytes));
-            }
-            self.row_pacer.lock().charge_bytes(chunk.length.into(), now);
-            Some((chunk, self.cache.get_from_disk(segment, chunk).await?))
-        };
-        join_all(chunks.iter().map(read_chunk)).await.into_iter().collect()
+        let mut chunks = Vec::from_iter(chunks.iter().map(|&chunk| (segment, chunk)));
+        chunks.sort_unstable_by_key(|(_, chunk)| chunk.offset);
+        let disk_chunks =
+            chunks.iter().filter(|&&(_, chunk)| self.resident.get_chunk(segment, chunk).is_none());
+        let disk_bytes = disk_chunks.map(|(_, chunk)| u64::from(chunk.length)).sum();
+        self.row_pacer.lock().charge_bytes(disk_bytes, now);
+        let results = self.read_local_chunks(&chunks).await;
+        chunks.into_iter().zip(results).map(|((_, chunk), bytes)| Some((chunk, bytes?))).collect()
     }
 }

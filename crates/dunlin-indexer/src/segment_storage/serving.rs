@@ -1,87 +1,162 @@
-//! Sends chunks to searchers, at a rate that leaves the node's writes their CPU and bandwidth.
+//! Sends chunks to searchers, from the CPU and bandwidth that the node's writes leave. See `journal/owner-capacity.md`.
 //!
-//! Past the rate a request is delayed. When the delay would exceed that of the store, chunks that the store
-//! has are declined. Small and fresh reads, which every search of an index waits for, queue only behind each other,
-//! at twice the configured rate. For the others, the rate falls while the event loop lags, and rises while it is the only limit.
+//! Invariants: no request is delayed. Chunks without another source are always sent. Those that the store has are sent
+//! from the remainder of a byte budget, small requests first, and are otherwise declined.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{ChunkRange, SegmentId};
+use dunlin_core::{ChunkRange, MonotonicTime, SegmentId};
+use dunlin_protocol::ReadChunksRequest;
 use futures::future::join_all;
 
-use super::SegmentStorage;
+use super::{SegmentStorage, rows};
 
-/// The median latency of the store, and a little more.
-const MAX_STORED_CHUNK_DELAY: Duration = Duration::from_millis(200);
-/// Fresh chunks exist nowhere else, so they are sent after this long whatever the rate.
-const MAX_FRESH_CHUNK_DELAY: Duration = Duration::from_millis(1_000);
-/// Bytes that are being read from disk or delayed. It bounds memory when the disk is slow.
+/// Bytes that are being read from disk. It bounds memory when the disk is slow.
 const MAX_PENDING_BYTES: usize = 64 << 20;
-/// What a disk read costs beyond its bytes.
-const READ_OVERHEAD_BYTES: usize = 4 << 10;
-/// A request of up to this many bytes is small.
-const MAX_SMALL_REQUEST_BYTES: u64 = 256 << 10;
+/// What a request, and each of its disk reads, costs beyond its bytes.
+const OVERHEAD_BYTES: u64 = 8 << 10;
+/// Chunks at most this far apart share a disk read.
+const MAX_GAP_BYTES: u64 = 16 << 10;
+/// The budget holds the bytes of this period.
+const BURST_PERIOD: Duration = Duration::from_millis(250);
+/// A request needs this multiple of its bytes in the budget, or half of a full one. Large requests therefore leave a
+/// reserve to small ones, each of which spares a search the same latency of the store.
+const RESERVE_FACTOR: f64 = 8.0;
 const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(25);
-/// The range of the rate, as multiples of the configured one.
-const MIN_RATE_FACTOR: f64 = 0.4;
-const MAX_RATE_FACTOR: f64 = 4.0;
+/// In each interval, the rate's share of the configured one is multiplied by the first or raised by the second.
+const SHARE_DECREASE_FACTOR: f64 = 0.8;
+const SHARE_INCREMENT: f64 = 0.02;
+const MIN_SHARE: f64 = 0.25;
+
+/// A token bucket.
+pub(super) struct ServingBudget {
+    bytes_per_second: f64,
+    available_bytes: f64,
+    refill_time: MonotonicTime,
+}
+
+impl ServingBudget {
+    pub(super) fn new(bytes_per_second: f64) -> Self {
+        Self { bytes_per_second, available_bytes: f64::INFINITY, refill_time: MonotonicTime::default() }
+    }
+
+    /// Returns false, and takes nothing, if `is_optional` and the budget is too low.
+    fn take_bytes(&mut self, byte_count: u64, is_optional: bool, now: MonotonicTime) -> bool {
+        let capacity = self.bytes_per_second * BURST_PERIOD.as_secs_f64();
+        let elapsed = now - std::mem::replace(&mut self.refill_time, now);
+        self.available_bytes =
+            capacity.min(self.available_bytes + self.bytes_per_second * elapsed.as_secs_f64());
+        let byte_count = byte_count as f64;
+        if is_optional && self.available_bytes < (byte_count * RESERVE_FACTOR).min(capacity / 2.0) {
+            return false;
+        }
+        // A burst of fresh bytes leaves no debt, which would decline small requests long after it has been sent.
+        let min_bytes = if is_optional { f64::NEG_INFINITY } else { self.available_bytes.min(0.0) };
+        self.available_bytes = min_bytes.max(self.available_bytes - byte_count);
+        true
+    }
+}
+
+/// Splits `chunks` into runs that ascend within one segment, and that one disk read can cover.
+fn group_adjacent_chunks(
+    chunks: &[(SegmentId, ChunkRange)],
+) -> impl Iterator<Item = &[(SegmentId, ChunkRange)]> {
+    chunks.chunk_by(|(segment, chunk), (next_segment, next_chunk)| {
+        let gap = next_chunk.offset.checked_sub(chunk.offset.saturating_add(chunk.length.into()));
+        segment == next_segment && gap.is_some_and(|gap| gap <= MAX_GAP_BYTES)
+    })
+}
 
 impl SegmentStorage {
     /// Never reads the store.
-    pub(crate) async fn serve_chunks(&self, chunks: &[(SegmentId, ChunkRange)]) -> Vec<Option<Bytes>> {
-        let now = self.environment.get_monotonic_time();
+    pub(crate) async fn serve_chunks(&self, request: &ReadChunksRequest) -> Vec<Option<Bytes>> {
+        let &ReadChunksRequest { ref chunks, is_stored } = request;
+        let read_count = group_adjacent_chunks(chunks).count() as u64;
         let byte_count: u64 = chunks.iter().map(|(_, chunk)| u64::from(chunk.length)).sum();
-        let is_fresh = |&(segment, chunk): &_| {
-            self.resident.get_chunk(segment, chunk).is_some_and(|(_, is_stored)| !is_stored)
-        };
-        let is_urgent = byte_count <= MAX_SMALL_REQUEST_BYTES || chunks.iter().all(is_fresh);
-        let delay = if is_urgent { &self.urgent_pacer } else { &self.serving_pacer }.lock().get_delay(now);
-        let serves_stored_chunks = delay <= MAX_STORED_CHUNK_DELAY;
-        let read_chunk = |&(segment, chunk): &(SegmentId, ChunkRange)| async move {
-            let resident_chunk = self.resident.get_chunk(segment, chunk);
-            let is_fresh = resident_chunk.as_ref().is_some_and(|(_, is_stored)| !is_stored);
-            if !is_fresh && (!serves_stored_chunks || self.pending_bytes.get_bytes() > MAX_PENDING_BYTES) {
-                return None;
-            }
-            if delay < MAX_FRESH_CHUNK_DELAY {
-                let byte_count = chunk.length.min(MAX_PENDING_BYTES as u32).into();
-                self.serving_pacer.lock().charge_bytes(byte_count, now);
-                if is_urgent {
-                    self.urgent_pacer.lock().charge_bytes(byte_count, now);
-                }
-            }
-            if let Some((bytes, _)) = resident_chunk {
-                return Some(bytes);
-            }
-            let _reservation = self.pending_bytes.reserve_bytes(chunk.length as usize + READ_OVERHEAD_BYTES);
-            match self.cache.get_from_disk(segment, chunk).await {
-                Some(bytes) => Some(bytes),
-                None => self.read_from_previous_owner(segment, chunk).await,
-            }
-        };
-        let results = join_all(chunks.iter().map(read_chunk)).await;
-        if !delay.is_zero() && results.iter().any(Option::is_some) {
-            self.environment.sleep_until(now + delay.min(MAX_FRESH_CHUNK_DELAY)).await;
+        let cost = (byte_count + (1 + read_count) * OVERHEAD_BYTES).min(MAX_PENDING_BYTES as u64);
+        let now = self.environment.get_monotonic_time();
+        let has_disk_capacity = self.pending_bytes.get_bytes() <= MAX_PENDING_BYTES;
+        if is_stored && !has_disk_capacity || !self.serving_budget.lock().take_bytes(cost, is_stored, now) {
+            return vec![None; chunks.len()];
         }
-        results
+        if !has_disk_capacity {
+            return chunks.iter().map(|&(segment, chunk)| self.resident.get_chunk(segment, chunk)).collect();
+        }
+        let _reservation = self.pending_bytes.reserve_bytes(cost as usize);
+        let read_remaining_chunk = |(bytes, &(segment, chunk)): (Option<Bytes>, &_)| async move {
+            match bytes {
+                None => self.read_from_previous_owner(segment, chunk, is_stored).await,
+                bytes => bytes,
+            }
+        };
+        join_all(self.read_local_chunks(chunks).await.into_iter().zip(chunks).map(read_remaining_chunk)).await
     }
 
-    pub(crate) async fn adjust_serving_rate(&self) -> Infallible {
-        let base_rate = self.serving_pacer.lock().bytes_per_second;
+    /// Reads from memory or the disk cache. Each disk read takes a thread and a file descriptor, so neighbours share one.
+    pub(super) async fn read_local_chunks(&self, chunks: &[(SegmentId, ChunkRange)]) -> Vec<Option<Bytes>> {
+        let read_range = async |segment, range| match self.resident.get_chunk(segment, range) {
+            None => self.cache.get_from_disk(segment, range).await,
+            bytes => bytes,
+        };
+        let read_group = async |group: &[(SegmentId, ChunkRange)]| {
+            if let [(segment, first), .., (_, last)] = *group
+                && let Ok(length) =
+                    u32::try_from((last.offset - first.offset).saturating_add(last.length.into()))
+                && let Some(bytes) = read_range(segment, ChunkRange { offset: first.offset, length }).await
+            {
+                let slice_chunk = |(_, chunk): &(_, ChunkRange)| {
+                    let start = (chunk.offset - first.offset) as usize;
+                    Some(bytes.slice(start..start + chunk.length as usize))
+                };
+                return Vec::from_iter(group.iter().map(slice_chunk));
+            }
+            join_all(group.iter().map(|&(segment, chunk)| read_range(segment, chunk))).await
+        };
+        let reads = Vec::from_iter(group_adjacent_chunks(chunks).map(|group| read_group(group)));
+        join_all(reads).await.into_iter().flatten().collect()
+    }
+
+    /// The rates follow the cores that the process may use now. That of chunks also falls while the log or the event
+    /// loop is late, which shows a saturated link or CPU of any capacity.
+    pub(crate) async fn adjust_rates(&self, config: &crate::IndexerConfig) -> Infallible {
+        let mut share: f64 = 1.0;
         loop {
             let expected_time = self.environment.get_monotonic_time() + ADJUSTMENT_INTERVAL;
             self.environment.sleep_until(expected_time).await;
-            let now = self.environment.get_monotonic_time();
-            let mut pacer = self.serving_pacer.lock();
-            let rate = match pacer.bytes_per_second {
-                rate if now - expected_time > MAX_EVENT_LOOP_LAG => rate * 0.7,
-                rate if !pacer.get_delay(now).is_zero() => rate * 1.07,
-                rate => rate + (base_rate - rate) * 0.02,
+            let lag = self.environment.get_monotonic_time() - expected_time;
+            share = match lag > MAX_EVENT_LOOP_LAG || self.is_congested.load(Ordering::Relaxed) {
+                true => MIN_SHARE.max(share * SHARE_DECREASE_FACTOR),
+                false => (share + SHARE_INCREMENT).min(1.0),
             };
-            pacer.bytes_per_second = rate.clamp(base_rate * MIN_RATE_FACTOR, base_rate * MAX_RATE_FACTOR);
+            let compute_rate = |core_rate| super::compute_node_rate(&self.environment, core_rate);
+            self.serving_budget.lock().bytes_per_second =
+                compute_rate(config.served_bytes_per_core_second) * share;
+            self.row_pacer.lock().bytes_per_second = compute_rate(rows::READ_BYTES_PER_CORE_SECOND);
+            self.background_pacer.lock().bytes_per_second =
+                compute_rate(config.background_bytes_per_core_second);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_requests_leave_a_reserve_for_small_ones() {
+        let (mut budget, mut now) = (ServingBudget::new(64e6), MonotonicTime::default());
+        let (mut large_count, mut small_count) = (0, 0);
+        for _ in 0..10_000 {
+            now = now + Duration::from_millis(1);
+            large_count += u32::from(budget.take_bytes(1_000_000, true, now));
+            small_count += u32::from(budget.take_bytes(20_000, true, now));
+            assert!(budget.take_bytes(10_000, false, now));
+        }
+        assert_eq!(small_count, 10_000);
+        assert!((340..=350).contains(&large_count), "{large_count}");
     }
 }

@@ -150,7 +150,7 @@ async fn index_does_not_grow_while_a_running_owner_has_a_retention_that_the_cata
 }
 
 #[tokio::test(start_paused = true)]
-async fn paces_chunks_and_declines_only_stored_ones() {
+async fn declines_only_stored_chunks_and_delays_none() {
     let config = IndexerConfig { served_bytes_per_core_second: 10_000, ..IndexerConfig::default() };
     let cluster = Cluster::start(4, 1, config).await;
     for (uuid, requirement) in [(1, ViewRequirement::Committed), (2, ViewRequirement::Acknowledged)] {
@@ -164,7 +164,7 @@ async fn paces_chunks_and_declines_only_stored_ones() {
             SegmentLocation::Fresh => assert_eq!(served_count, 200),
             SegmentLocation::Committed { .. } => assert!((1..20).contains(&served_count), "{served_count}"),
         }
-        assert!(cluster.get_time() > start_time);
+        assert_eq!(cluster.get_time(), start_time);
     }
 }
 

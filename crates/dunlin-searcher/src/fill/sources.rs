@@ -254,6 +254,7 @@ impl ChunkLoader {
         let (membership, shard) = (&self.peers.membership, batch[0].source.segment.shard);
         let request = ReadChunksRequest {
             chunks: batch.iter().map(|load| (load.source.segment, load.chunk)).collect(),
+            is_stored: batch[0].source.location != dunlin_protocol::SegmentLocation::Fresh,
         };
         let response = tokio::select! {
             biased;

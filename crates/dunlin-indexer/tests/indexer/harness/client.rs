@@ -175,7 +175,8 @@ impl Cluster {
 
     pub async fn read_from_owner(&self, entry: &SegmentEntry) -> Result<Option<Bytes>> {
         let (id, length) = (entry.summary.id, entry.summary.byte_count as u32);
-        let request = ReadChunksRequest { chunks: vec![(id, ChunkRange { offset: 0, length })] };
+        let is_stored = entry.location != SegmentLocation::Fresh;
+        let request = ReadChunksRequest { chunks: vec![(id, ChunkRange { offset: 0, length })], is_stored };
         Ok(self.call_node(self.get_assigned_node(id.shard), &request).await?.value.remove(0))
     }
 
