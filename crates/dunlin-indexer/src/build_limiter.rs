@@ -16,6 +16,8 @@ const MAX_COLUMN_BYTES: usize = 64 << 20;
 /// A build of up to this many source bytes never queues behind a large one.
 const MAX_SMALL_SOURCE_BYTES: usize = 2 << 20;
 const TENANT_SEMAPHORE_COUNT: usize = 64;
+/// Of each semaphore for background builds. A build takes its fraction, so the limits follow the current core count.
+const BACKGROUND_PERMIT_COUNT: usize = 1 << 20;
 
 pub(crate) struct BuildLimiter {
     environment: Environment,
@@ -32,28 +34,32 @@ pub(crate) struct BuildLimiter {
 
 impl BuildLimiter {
     pub(crate) fn new(environment: &Environment, memory_bytes: usize) -> Self {
-        let (core_count, memory_mib) = (environment.get_core_count(), memory_bytes.div_ceil(1 << 20));
+        let memory_mib = memory_bytes.div_ceil(1 << 20);
         Self {
             environment: environment.clone(),
             memory_permits: Arc::new(Semaphore::new(memory_mib)),
             small_memory_permits: Arc::new(Semaphore::new(memory_mib / 2)),
             memory_mib,
-            background_permits: Semaphore::new(core_count),
-            tenant_background_permits: std::array::from_fn(|_| {
-                Semaphore::new(core_count.saturating_sub(1).max(1))
-            }),
+            background_permits: Semaphore::new(BACKGROUND_PERMIT_COUNT),
+            tenant_background_permits: std::array::from_fn(|_| Semaphore::new(BACKGROUND_PERMIT_COUNT)),
         }
     }
 
     pub(crate) async fn acquire_background_permits(&self, tenant: u64) -> Option<[SemaphorePermit<'_>; 2]> {
         let tenant_permits = &self.tenant_background_permits[tenant as usize % TENANT_SEMAPHORE_COUNT];
-        Some([tenant_permits.acquire().await.ok()?, self.background_permits.acquire().await.ok()?])
+        let core_count = self.environment.get_core_count();
+        let count_permits = |build_count: usize| (BACKGROUND_PERMIT_COUNT / build_count.max(1)) as u32;
+        let tenant_permit =
+            tenant_permits.acquire_many(count_permits(core_count.saturating_sub(1))).await.ok()?;
+        Some([tenant_permit, self.background_permits.acquire_many(count_permits(core_count)).await.ok()?])
     }
 
+    /// `is_awaited` means that a view waits for the build.
     pub(crate) async fn run_build<T: Send + 'static>(
         &self,
         tenant: u64,
         source_bytes: usize,
+        is_awaited: bool,
         build: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let column_bytes = (source_bytes * COLUMN_BYTES_PER_SOURCE_BYTE).min(MAX_COLUMN_BYTES);
@@ -68,6 +74,8 @@ impl BuildLimiter {
             let _permit = permit;
             build()
         };
-        self.environment.run_tenant_job(CpuPriority::Foreground, tenant, job).await?
+        // These take a second share of the pool, so they pass the tenant's queued builds, and still leave a thread to others.
+        let share = tenant ^ u64::from(is_awaited && source_bytes <= MAX_SMALL_SOURCE_BYTES);
+        self.environment.run_tenant_job(CpuPriority::Foreground, share, job).await?
     }
 }

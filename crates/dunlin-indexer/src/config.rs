@@ -22,13 +22,15 @@ pub struct IndexerConfig {
     /// A commit stores small buffers in a checkpoint, instead of building them, if it has at least this many.
     /// Checkpoints take up to half of `max_uncommitted_bytes` of further memory.
     pub min_checkpoint_index_count: usize,
+    /// An advance builds a buffer of up to this many bytes itself, which costs less than two switches of threads.
+    pub max_inline_advance_bytes: usize,
     /// Large builds wait while those that run may take this much memory.
     pub max_build_bytes: usize,
     /// Merges pause, and shards commit early, while this many bytes of segments wait for an upload.
     pub max_fresh_bytes: usize,
     /// Small recent segments stay in memory, up to this many bytes, before they move to the disk cache.
     pub max_resident_bytes: usize,
-    /// The rate of chunks to searchers. It varies from 0.4 to 4 times this with the node's load.
+    /// The rate of chunks to searchers, past which stored ones are declined. It falls to a quarter while writes are late.
     pub served_bytes_per_core_second: u64,
     /// The rate at which merges, bundle rewrites and cache warming read the store.
     pub background_bytes_per_core_second: u64,
@@ -95,10 +97,11 @@ impl Default for IndexerConfig {
             max_uncommitted_bytes: 512 << 20,
             max_unconfirmed_bytes: 32 << 20,
             min_checkpoint_index_count: 256,
+            max_inline_advance_bytes: 16 << 10,
             max_build_bytes: 640 << 20,
             max_fresh_bytes: 192 << 20,
             max_resident_bytes: 192 << 20,
-            served_bytes_per_core_second: 50 << 20,
+            served_bytes_per_core_second: 32 << 20,
             background_bytes_per_core_second: 6 << 20,
             admission_timeout: limits::ADMISSION_TIMEOUT,
             max_id_hash_bytes: 512 << 20,

@@ -104,6 +104,7 @@ impl Settings {
             max_uncommitted_bytes: random.choose_value([96 << 10, standard.indexer.max_uncommitted_bytes]),
             max_id_hash_bytes: random.choose_value([0, 500, standard.indexer.max_id_hash_bytes]),
             max_resident_bytes: random.choose_value([0, 16 << 10, standard.indexer.max_resident_bytes]),
+            max_inline_advance_bytes: random.choose_value([0, standard.indexer.max_inline_advance_bytes]),
             served_bytes_per_core_second: random
                 .choose_value([200_000, standard.indexer.served_bytes_per_core_second]),
             max_merge_bytes: random.choose_value([16 << 10, standard.indexer.max_merge_bytes]),

@@ -116,7 +116,10 @@ impl SegmentStorage {
             }
             join_all(group.iter().map(|&(segment, chunk)| read_range(segment, chunk))).await
         };
-        let reads = Vec::from_iter(group_adjacent_chunks(chunks).map(|group| read_group(group)));
+        let mut reads = Vec::new();
+        for group in group_adjacent_chunks(chunks) {
+            reads.push(read_group(group));
+        }
         join_all(reads).await.into_iter().flatten().collect()
     }
 

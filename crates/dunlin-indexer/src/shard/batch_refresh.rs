@@ -1,4 +1,5 @@
-//! Refreshes many indexes at once, for a commit or a wide search. The invariants are those of `refresh`.
+//! Refreshes many indexes at once, for a commit or a wide search. The invariants are those of `refresh`, except that a
+//! batch holds no `publish_lock` while it is queued or runs. It discards the refresh of an index that was locked meanwhile.
 
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use crate::state::{LARGE_BUFFER_BYTES, ShardState};
 
 /// Indexes with less in their buffers are built in batches, since a pool job costs as much as a few rows.
 const MAX_BATCHED_INDEX_BYTES: usize = 32 << 10;
-/// A batch takes a few milliseconds, during which a search of any of its indexes waits.
+/// A batch takes a few milliseconds.
 const BATCH_INDEX_COUNT: usize = 64;
 /// A request refreshes up to this many indexes one by one, which for small buffers needs no pool thread.
 const MAX_UNBATCHED_INDEX_COUNT: usize = 16;
@@ -83,7 +84,7 @@ impl Shard {
         refreshes.buffer_unordered(self.node.environment.get_core_count()).try_collect().await
     }
 
-    /// Refreshes indexes with one pool job, in the share of `tenant`. Returns those that it left out: they are locked, or have deletes.
+    /// Refreshes indexes with one pool job, in the share of `tenant`. Returns those that it left out: they were locked, or have deletes.
     async fn refresh_together(
         self: &Arc<Self>,
         mut uuids: Vec<IndexUuid>,
@@ -91,7 +92,7 @@ impl Shard {
         tenant: Option<u64>,
     ) -> Result<Vec<IndexUuid>> {
         let _permit = self.acquire_build_permit(0, urgency).await;
-        let (mut guards, mut builds) = (Vec::new(), Vec::new());
+        let (mut acquisition_counts, mut builds) = (Vec::new(), Vec::new());
         {
             // The visible sequence number changes only under this lock.
             let state = self.state.lock();
@@ -99,7 +100,7 @@ impl Shard {
             state.prefetch_indexes(uuids.iter());
             uuids.retain(|uuid| {
                 let Some(index) = state.indexes.get(uuid) else { return false };
-                let guard = index.publish_lock.clone().try_lock_owned().ok();
+                let guard = index.publish_lock.try_lock().ok();
                 let Some(guard) = guard.filter(|_| index.buffer.superseded_sequences.is_empty()) else {
                     return true;
                 };
@@ -108,7 +109,7 @@ impl Shard {
                     let (sequence, jobs) =
                         (last_record.last_sequence, self.create_build_jobs(index, &records));
                     builds.push((*uuid, sequence, ValueRecorder::new(&state, index), records, jobs));
-                    guards.push(guard);
+                    acquisition_counts.push(*guard);
                 }
                 false
             });
@@ -134,8 +135,19 @@ impl Shard {
             None => self.node.environment.run_on_cpu_pool(CpuPriority::Foreground, build_all).await??,
         };
         let mut state = self.state.lock();
+        let mut guards = Vec::new();
+        let apply_refresh = |(refresh, acquisition_count): (Refresh, u64)| {
+            let guard = state.indexes.get(&refresh.index)?.publish_lock.clone().try_lock_owned().ok();
+            let Some(mut guard) = guard.filter(|count| **count == acquisition_count) else {
+                uuids.push(refresh.index);
+                return None;
+            };
+            *guard += 1;
+            guards.push(guard);
+            self.apply_refresh(&mut state, refresh)
+        };
         let (changes, _removed_writes): (Vec<_>, Vec<_>) =
-            refreshes.into_iter().filter_map(|refresh| self.apply_refresh(&mut state, refresh)).unzip();
+            refreshes.into_iter().zip(acquisition_counts).filter_map(apply_refresh).unzip();
         let mut views = self.views.lock();
         changes.into_iter().for_each(|change| views.apply_change(change));
         drop((views, state));

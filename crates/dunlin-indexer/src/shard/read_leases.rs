@@ -20,7 +20,7 @@ use super::Shard;
 use super::announce::REFRESH_NOTICE;
 
 /// Below the 5 s within which a write must be searchable, at any permitted clock drift.
-const MAX_VIEW_AGE: Duration = Duration::from_secs(4);
+pub(super) const MAX_VIEW_AGE: Duration = Duration::from_secs(4);
 /// The longest time that a renewal waits for an announcement or an advance.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node is slow if it confirms an invalidation, or wakes from a timer, this late.

@@ -100,7 +100,7 @@ pub(super) struct Refresh {
 }
 
 /// With its index's `publish_lock`.
-type LockedRefresh = (OwnedMutexGuard<()>, Refresh);
+type LockedRefresh = (OwnedMutexGuard<u64>, Refresh);
 
 pub(super) struct BuildJob {
     shard: Arc<Shard>,
@@ -202,9 +202,11 @@ fn group_by_segment<'a>(
 
 impl Shard {
     /// `None` if the index no longer exists.
-    pub(crate) async fn lock_index(&self, uuid: IndexUuid) -> Option<OwnedMutexGuard<()>> {
+    pub(crate) async fn lock_index(&self, uuid: IndexUuid) -> Option<OwnedMutexGuard<u64>> {
         let publish_lock = self.state.lock().indexes.get(&uuid)?.publish_lock.clone();
-        Some(publish_lock.lock_owned().await)
+        let mut acquisition_count = publish_lock.lock_owned().await;
+        *acquisition_count += 1;
+        Some(acquisition_count)
     }
 
     /// Brings the index up to the sequence number that is visible when its lock is acquired.
@@ -216,7 +218,11 @@ impl Shard {
         let tenant = self.state.lock().indexes.get(&uuid).map_or(0, |index| index.tenant);
         let _permit = self.acquire_build_permit(tenant, urgency).await;
         let _guard = self.lock_index(uuid).await;
-        self.refresh_locked_index(uuid, urgency).await
+        let sequence = self.views.lock().sequence;
+        if let Some(refresh) = self.prepare_refresh(uuid, sequence, urgency).await? {
+            self.publish_refresh(refresh);
+        }
+        Ok(())
     }
 
     /// Only replayed writes can cause this, so it never becomes true later.
@@ -235,14 +241,6 @@ impl Shard {
             return None;
         }
         self.node.builds.acquire_background_permits(tenant).await
-    }
-
-    async fn refresh_locked_index(self: &Arc<Self>, uuid: IndexUuid, urgency: Urgency) -> Result<()> {
-        let sequence = self.views.lock().sequence;
-        if let Some(refresh) = self.prepare_refresh(uuid, sequence, urgency).await? {
-            self.publish_refresh(refresh);
-        }
-        Ok(())
     }
 
     /// `refresh` must hold only visible operations.
@@ -312,10 +310,20 @@ impl Shard {
         deferred_deletes.dedup_by_key(|address| address.sequence);
         let run_job = |job: BuildJob| async move {
             let byte_count: usize = job.records.iter().map(|record| record.byte_count).sum();
-            if urgency == Urgency::Request && byte_count <= MAX_INLINE_BUILD_BYTES {
-                return job.build_segments();
+            match urgency {
+                Urgency::Request if byte_count <= MAX_INLINE_BUILD_BYTES => job.build_segments(),
+                Urgency::Advance if byte_count <= self.node.config.max_inline_advance_bytes => {
+                    tokio::task::yield_now().await;
+                    job.build_segments()
+                }
+                _ => {
+                    let is_awaited = urgency == Urgency::Request;
+                    self.node
+                        .builds
+                        .run_build(job.tenant, byte_count, is_awaited, || job.build_segments())
+                        .await
+                }
             }
-            self.node.builds.run_build(job.tenant, byte_count, || job.build_segments()).await
         };
         let builds: Vec<_> = jobs.into_iter().map(run_job).collect();
         let mut output: BuildOutput =
@@ -555,7 +563,6 @@ impl Shard {
             preparations
                 .push(stream::iter(uuids).map(prepare).buffer_unordered(environment.get_core_count() * 2));
         }
-        // Searches wait once the last advance began two intervals ago.
         let timeout = self.node.config.refresh_interval / 2;
         let (mut refreshes, mut deadline) = (Vec::new(), self.node.get_time() + timeout);
         loop {
@@ -593,9 +600,10 @@ impl Shard {
         if self.lacks_history_for_deletes(uuid) {
             return None;
         }
+        // Views must not wait for the advance, so the index first catches up with the visible sequence number, and
+        // those that wait for its lock get it next.
+        self.refresh_index(uuid, Urgency::Advance).await.ok()?;
         let guard = self.lock_index(uuid).await?;
-        // Views must not wait for the advance, so the index first catches up with the visible sequence number.
-        self.refresh_locked_index(uuid, Urgency::Advance).await.ok()?;
         Some((guard, self.prepare_refresh(uuid, sequence, Urgency::Advance).await.ok()??))
     }
 

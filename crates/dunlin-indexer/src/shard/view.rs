@@ -10,6 +10,7 @@ use dunlin_protocol::{
 };
 
 use super::Shard;
+use super::read_leases::MAX_VIEW_AGE;
 use crate::state::views::Views;
 
 impl Shard {
@@ -68,7 +69,7 @@ impl Shard {
         now: MonotonicTime,
     ) -> bool {
         requirement.accepts_recent_view()
-            && now - views.complete_time <= self.node.config.refresh_interval * 2
+            && now - views.complete_time <= MAX_VIEW_AGE
             && views.complete_time >= self.node.environment.get_clock_stop_time()
             && views.sequence >= minimum_sequence
     }

@@ -156,7 +156,8 @@ impl ShardState {
                 && index.settings.retention_seconds.is_none_or(|seconds| seconds >= MIN_RETENTION_SECONDS)
                 && index.buffer.superseded_sequences.is_empty()
                 // A refresh that is running may end before `sequence`, in the middle of a checkpointed buffer.
-                && index.publish_lock.try_lock().is_ok()
+                // One in a batch holds no lock, and is discarded.
+                && index.publish_lock.try_lock().map(|mut count| *count += 1).is_ok()
         };
         self.prefetch_indexes(self.buffered_indexes.iter());
         let uuids = self.buffered_indexes.iter();

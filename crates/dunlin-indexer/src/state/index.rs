@@ -229,7 +229,8 @@ pub(crate) struct Index {
     pub is_retention_confirmed: bool,
     /// The tenant of the last write to this owner, or 0. It affects only the scheduling of builds.
     pub tenant: u64,
-    pub publish_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Holds the number of its acquisitions, by which a batch of builds detects that it was overtaken.
+    pub publish_lock: Arc<tokio::sync::Mutex<u64>>,
 }
 
 impl Index {

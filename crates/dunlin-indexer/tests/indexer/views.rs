@@ -1,6 +1,7 @@
 //! What views contain, and when.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use dunlin_core::{ErrorKind, SequenceNumber, ShardId};
 use dunlin_indexer::IndexerConfig;
@@ -161,7 +162,8 @@ async fn keeps_late_rows_of_large_index_apart() {
 
 #[tokio::test(start_paused = true)]
 async fn one_tenants_slow_builds_delay_only_its_own_views() {
-    let cluster = Cluster::start(21, 1, dunlin_indexer::IndexerConfig::default()).await;
+    let config = IndexerConfig { max_inline_advance_bytes: 0, ..IndexerConfig::default() };
+    let cluster = Cluster::start(21, 1, config).await;
     let (slow_index, other_index) = (create_index(1, 1), create_index(2, 1));
     for index in [&slow_index, &other_index] {
         cluster.write_documents(index, &create_lines(0..1)).await;
@@ -183,10 +185,61 @@ async fn one_tenants_slow_builds_delay_only_its_own_views() {
     assert!((cluster.get_time() - start_time).as_secs() >= 20);
 }
 
+fn count_listed_rows(view: &IndexView) -> u32 {
+    let SegmentListUpdate::Full(entries) = &view.segments else { panic!("{view:?} is no full list") };
+    entries.iter().map(|entry| entry.summary.row_count).sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn view_overtakes_a_queued_batch_of_builds() {
+    let config = IndexerConfig { commit_interval: Duration::from_secs(600), ..IndexerConfig::default() };
+    let (cluster, indexes) = (Cluster::start(22, 1, config).await, [create_index(1, 1), create_index(2, 1)]);
+    for index in &indexes {
+        cluster.write_documents(index, &create_lines(0..3)).await;
+    }
+    cluster.sleep_seconds(1.5).await;
+    let check = ShardSetRequest {
+        shard: ShardId(1),
+        minimum_sequence: SequenceNumber::default(),
+        start_time: 0,
+        indexes: indexes.iter().map(|index| index.uuid).collect(),
+        known_versions: None,
+    };
+    let (requirement, condition) = (ViewRequirement::Recent, KeyCondition::accept_all());
+    // The test host runs this tenant's jobs after 900 ms.
+    let set_request = SetViewRequest { tenant: 900, requirement, condition, shards: vec![check] };
+    let check_view = async {
+        cluster.sleep_seconds(0.1).await;
+        let start_time = cluster.get_time();
+        let view = cluster.get_view(&create_view_request(&indexes[0], requirement)).await;
+        assert_eq!((count_listed_rows(&view.indexes[0]), cluster.get_time()), (3, start_time));
+    };
+    let (set_views, ()) = futures::join!(cluster.call_node(0, &set_request), check_view);
+    let changes = set_views.unwrap().remove(0).unwrap().changes;
+    assert_eq!(Vec::from_iter(changes.iter().map(|(_, view)| count_listed_rows(view))), [3, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn views_do_not_wait_for_advances_that_are_late_by_an_interval() {
+    let config = IndexerConfig { max_inline_advance_bytes: 0, ..IndexerConfig::default() };
+    let (cluster, index) = (Cluster::start(23, 1, config).await, create_index(1, 1));
+    let request = create_view_request(&index, ViewRequirement::Recent);
+    cluster.write_documents(&index, &create_lines(0..1)).await;
+    for number in 1..60 {
+        // The test host runs this tenant's jobs after 1.5 s.
+        let batch = cluster.create_batch(&index, &create_lines(number..number + 1));
+        cluster.send_batch(&WriteBatch { tenant: Some(1_500), ..batch }).await;
+        let start_time = cluster.get_time();
+        cluster.get_view(&request).await;
+        assert!(number < 20 || cluster.get_time() == start_time, "view {number} has waited");
+        cluster.sleep_seconds(0.2).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn view_that_needs_a_refresh_waits_for_one_probe_of_a_slow_store() {
     let (cluster, index) = (Cluster::start(0, 1, IndexerConfig::default()).await, create_index(1, 1));
-    let latency = std::time::Duration::from_secs(3);
+    let latency = Duration::from_secs(3);
     cluster.write_documents(&index, &create_lines(0..1)).await;
     cluster.get_node(0).backend.set_rule(move |_, key| key.contains("seal").then_some(Fault::Delay(latency)));
     cluster.sleep_seconds(5.0).await;
