@@ -51,7 +51,7 @@ pub enum ReplicaState {
     Serving,
     /// Serves until no replica of the unit is `Loading`.
     Draining,
-    /// Gets no searches, but keeps loading the searched chunks of large segments, so that it can serve at once.
+    /// The unit's oldest searcher, after a move. It gets no searches, but keeps the searched chunks for scale-in.
     Standby,
 }
 
@@ -140,8 +140,10 @@ pub struct UnitLoad {
     pub requests_per_second: f32,
     /// `requests_per_second` times the mean CPU seconds of a request. Waiting is not included.
     pub busy_cores: f32,
-    /// The size of the chunks that searches have read recently.
+    /// The size of the chunks that searches and fetches have read recently, or of the segments that a home should hold.
     pub working_set_bytes: u64,
+    /// The part that searches are likely to read again. A new replica loads it before it serves, and a standby keeps it.
+    pub searched_bytes: u64,
 }
 
 /// From a searcher to the leader, about once a second.

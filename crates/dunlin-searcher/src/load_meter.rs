@@ -16,7 +16,9 @@ const CALL_COST: Duration = Duration::from_micros(400);
 const HIT_COST: Duration = Duration::from_micros(8);
 /// One request counts at most this much, since more replicas would not make it faster.
 const MAX_REQUEST_COST: Duration = Duration::from_millis(100);
-const COST_SAMPLE_WEIGHT: f32 = 1.0 / 16.0;
+/// A unit's mean cost is that of the window's requests and up to this many earlier ones. A few requests cost 30 times the
+/// mean, so a shorter memory would report surges that do not exist.
+const MAX_EARLIER_COST_COUNT: u32 = 64;
 /// An index with this many searches a second is reported apart from its range, and so gets replicas of its own.
 const MIN_OWN_UNIT_RATE: f32 = 20.0;
 /// Fewer requests in one window do not show a rate.
@@ -31,6 +33,8 @@ struct UnitMeter {
     range: Option<UnitKey>,
     request_count: u32,
     mean_cost_seconds: f32,
+    /// The number of requests that `mean_cost_seconds` stands for.
+    cost_count: u32,
     reported_cores: f32,
     idle_window_count: u32,
 }
@@ -58,6 +62,7 @@ impl LoadMeter {
             range,
             request_count: 0,
             mean_cost_seconds: CALL_COST.as_secs_f32(),
+            cost_count: 0,
             reported_cores: 0.0,
             idle_window_count: 0,
         });
@@ -85,7 +90,10 @@ impl LoadMeter {
         let mut meters = self.units.lock();
         for unit in units {
             if let Some(meter) = meters.get_mut(unit) {
-                meter.mean_cost_seconds += (seconds - meter.mean_cost_seconds) * COST_SAMPLE_WEIGHT;
+                meter.cost_count += 1;
+                // The first requests load and index the unit, so they count less.
+                let divisor = meter.cost_count.max(MIN_REQUEST_COUNT) as f32;
+                meter.mean_cost_seconds += (seconds - meter.mean_cost_seconds) / divisor;
             }
         }
     }
@@ -112,6 +120,7 @@ impl LoadMeter {
             let request_count = std::mem::take(&mut meter.request_count);
             let rate = request_count as f32 / duration.as_secs_f32();
             meter.reported_cores = rate * meter.mean_cost_seconds;
+            meter.cost_count = meter.cost_count.min(MAX_EARLIER_COST_COUNT);
             meter.idle_window_count += 1;
             if request_count > 0 {
                 meter.idle_window_count = 0;
@@ -124,5 +133,25 @@ impl LoadMeter {
             meter.idle_window_count < MAX_IDLE_WINDOW_COUNT
         });
         loads
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_expensive_request_adds_no_more_than_its_cost() {
+        let (meter, unit) = (LoadMeter::default(), UnitKey(1));
+        let run_window = |last_cost_millis| {
+            for cost_millis in std::iter::repeat_n(2, 99).chain([last_cost_millis]) {
+                meter.record_arrival(unit, None);
+                let cpu_time = Duration::from_millis(cost_millis);
+                meter.record_cost(&[unit], RequestCost { cpu_time, ..RequestCost::default() });
+            }
+            meter.take_loads(Duration::from_secs(1), Duration::ZERO)[&unit].busy_cores
+        };
+        let [.., usual_cores, raised_cores] = [2, 2, 2, 100].map(run_window);
+        assert!((usual_cores - 0.24).abs() < 0.01 && raised_cores < usual_cores + 0.1, "{raised_cores}");
     }
 }

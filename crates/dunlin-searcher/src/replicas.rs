@@ -7,13 +7,13 @@ use std::time::Duration;
 use dunlin_cluster::{Member, ReplicaReport, ReplicaState, UnitKey};
 use dunlin_core::MonotonicTime;
 use dunlin_protocol::SegmentLocation;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::fill::{ChunkRead, FillCause, MAX_SOURCE_LOAD_PERCENT, StoreAccess, split_reads};
 use crate::messages::WorkingSetRequest;
 use crate::node::SearcherNode;
-use crate::units::mix_hashes;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(50);
@@ -24,9 +24,10 @@ const SURGE_DURATION: Duration = Duration::from_secs(3);
 pub(crate) const TRANSFERRED_BYTES_PER_CPU_SECOND: f64 = 70e6;
 /// Bounds what a new replica loads before it serves, as a share of the cache.
 const CACHE_SHARE_DIVISOR: u64 = 2;
-/// Searches on both nodes wait behind at most one such batch.
-const SURGE_BATCH_BYTES: u64 = 2 << 20;
-const STANDBY_LOAD_INTERVAL: Duration = Duration::from_secs(4);
+/// An added replica has this many batches of this size in flight, which hides the round trips.
+const SURGE_BATCH_COUNT: usize = 3;
+const SURGE_BATCH_BYTES: u64 = 1 << 20;
+const STANDBY_LOAD_INTERVAL: Duration = Duration::from_secs(20);
 /// A smaller recent segment is soon merged away, so a standby does not load it.
 const MIN_STANDBY_SEGMENT_BYTES: u64 = 1 << 20;
 
@@ -86,8 +87,11 @@ impl LocalReplicas {
                 let replicas = state.assignment.units.get(&unit);
                 replicas.is_some_and(|replicas| replicas.iter().all(|replica| replica.node != node))
             });
-            let home_units = self.node.demands.measure_units();
-            for (unit, byte_count) in reads.working_set.measure_units(now).into_iter().chain(home_units) {
+            for (unit, byte_counts) in reads.working_set.measure_units(now) {
+                let load = loads.entry(unit).or_default();
+                (load.working_set_bytes, load.searched_bytes) = byte_counts;
+            }
+            for (unit, byte_count) in self.node.demands.measure_units() {
                 let load = loads.entry(unit).or_default();
                 load.working_set_bytes = load.working_set_bytes.max(byte_count);
             }
@@ -126,9 +130,10 @@ impl LocalReplicas {
         }
     }
 
+    /// The table lists the replica that has served longest first, and its working set is the most complete.
     fn select_sibling(&self, unit: UnitKey) -> Option<Arc<Member>> {
         (self.node.peers.topology.get_topology().list_replicas(unit, ReplicaState::is_serving))
-            .min_by_key(|member| (member.is_ejected(), mix_hashes(member.id.0, self.node.local_member.id.0)))
+            .min_by_key(|member| member.is_ejected())
             .cloned()
     }
 
@@ -145,10 +150,14 @@ impl LocalReplicas {
     }
 
     async fn run_standby(self: Arc<Self>, unit: UnitKey) {
+        let (environment, loader) = (&self.node.environment, &self.node.reads.loader);
         loop {
+            environment.sleep(environment.apply_jitter(STANDBY_LOAD_INTERVAL)).await;
             let mut reads = self.list_missing_reads(unit).await;
-            reads
-                .retain(|read| !read.source.is_recent || read.source.byte_count >= MIN_STANDBY_SEGMENT_BYTES);
+            reads.retain(|ChunkRead { source, chunk, .. }| {
+                (!source.is_recent || source.byte_count >= MIN_STANDBY_SEGMENT_BYTES)
+                    && !loader.cache.is_on_disk(source.segment, *chunk)
+            });
             let (peers, topology) = (&self.node.peers, self.node.peers.topology.get_topology());
             reads.retain(|read| {
                 let home = peers.find_home(&topology, read.source.placement);
@@ -159,8 +168,7 @@ impl LocalReplicas {
                 reads.retain(|read| read.source.location != SegmentLocation::Fresh);
                 reads.iter_mut().for_each(|read| read.store_access = StoreAccess::Preferred);
             }
-            self.node.reads.loader.load_paced(&reads, FillCause::Standby).await;
-            self.node.environment.sleep(self.node.environment.apply_jitter(STANDBY_LOAD_INTERVAL)).await;
+            loader.load_paced(&reads, FillCause::Standby).await;
         }
     }
 
@@ -182,9 +190,11 @@ impl LocalReplicas {
             };
             futures::join!(load_working_set, take_over_home);
         } else {
+            let mut loads = Vec::new();
             for batch in split_reads(&reads, SURGE_BATCH_BYTES) {
-                loader.load_chunks(batch, FillCause::NewReplica).await;
+                loads.push(loader.load_chunks(batch, FillCause::NewReplica));
             }
+            stream::iter(loads).buffer_unordered(SURGE_BATCH_COUNT).count().await;
         }
         self.node.metrics.loaded_replicas.inc();
         self.loaded_units.lock().insert(unit);

@@ -20,6 +20,8 @@ const RETAINED_FETCH_INTERVAL_COUNT: u8 = 2;
 const MAX_CHUNK_COUNT: usize = 500_000;
 /// A new replica leaves a chunk that was read less often to the segment's home, if that is another unit.
 const MIN_COPIED_READ_COUNT: u16 = 3;
+/// A larger chunk holds identifiers or texts. Those are half of the searched bytes, and few searches read them.
+const MAX_SMALL_CHUNK_BYTES: u32 = 120 << 10;
 
 #[derive(Default)]
 struct ChunkUse {
@@ -29,12 +31,25 @@ struct ChunkUse {
     is_searched: bool,
 }
 
+impl ChunkUse {
+    /// Whether a new replica loads the chunk before it serves. `read_count` decays to `MIN_COPIED_READ_COUNT`, so it is higher
+    /// only while the reads continue.
+    fn is_copied(&self, range: &ChunkRange, source: &SegmentSource) -> bool {
+        let min_count = match source.placement.fetch_unit {
+            _ if range.length > MAX_SMALL_CHUNK_BYTES => MIN_COPIED_READ_COUNT + 1,
+            Some(_) => MIN_COPIED_READ_COUNT,
+            None => 0,
+        };
+        self.is_searched && self.read_count >= min_count
+    }
+}
+
 struct SegmentUse {
     /// Of the latest read.
     source: SegmentSource,
     chunks: HashMap<ChunkRange, ChunkUse>,
     byte_count: u64,
-    /// Of the chunks with `is_searched`.
+    /// Of the chunks that a new replica loads.
     searched_bytes: u64,
 }
 
@@ -73,10 +88,12 @@ impl WorkingSet {
                 segment.byte_count += u64::from(range.length);
                 ChunkUse::default()
             });
-            if interval_count == RETAINED_INTERVAL_COUNT && !std::mem::replace(&mut chunk.is_searched, true) {
+            let was_copied = chunk.is_copied(&range, &source);
+            chunk.is_searched |= interval_count == RETAINED_INTERVAL_COUNT;
+            chunk.read_count = chunk.read_count.saturating_add(1);
+            if !was_copied && chunk.is_copied(&range, &source) {
                 segment.searched_bytes += u64::from(range.length);
             }
-            chunk.read_count = chunk.read_count.saturating_add(1);
             chunk.remaining_interval_count = chunk.remaining_interval_count.max(interval_count);
         }
     }
@@ -108,8 +125,8 @@ impl WorkingSet {
         }
     }
 
-    /// Forgets idle chunks if that is due, and returns the bytes of each unit.
-    pub(crate) fn measure_units(&self, now: MonotonicTime) -> HashMap<UnitKey, u64> {
+    /// Forgets idle chunks if that is due, and returns the bytes of each unit, and the searched ones among them.
+    pub(crate) fn measure_units(&self, now: MonotonicTime) -> HashMap<UnitKey, (u64, u64)> {
         let state = &mut *self.0.lock();
         if now - state.expiry_time >= EXPIRY_INTERVAL {
             state.expiry_time = now;
@@ -120,18 +137,21 @@ impl WorkingSet {
                     chunk.remaining_interval_count > 0
                 });
                 segment.byte_count = segment.chunks.keys().map(|range| u64::from(range.length)).sum();
-                let searched = segment.chunks.iter().filter(|(_, chunk)| chunk.is_searched);
+                let searched =
+                    segment.chunks.iter().filter(|(range, chunk)| chunk.is_copied(range, &segment.source));
                 segment.searched_bytes = searched.map(|(range, _)| u64::from(range.length)).sum();
                 !segment.chunks.is_empty()
             });
             state.chunk_count = state.segments.values().map(|segment| segment.chunks.len()).sum();
         }
-        let mut units = HashMap::<UnitKey, u64>::default();
+        let mut units = HashMap::<UnitKey, (u64, u64)>::default();
         for segment in state.segments.values() {
-            *units.entry(segment.source.placement.unit).or_default() += segment.byte_count;
+            let (byte_count, searched_bytes) = units.entry(segment.source.placement.unit).or_default();
+            *byte_count += segment.byte_count;
+            *searched_bytes += segment.searched_bytes;
         }
         state.shard_unit_bytes =
-            units.iter().filter(|(unit, _)| unit.is_shard_unit()).map(|(_, bytes)| bytes).sum();
+            units.iter().filter(|(unit, _)| unit.is_shard_unit()).map(|(_, (bytes, _))| bytes).sum();
         units
     }
 
@@ -145,14 +165,13 @@ impl WorkingSet {
         self.0.lock().shard_unit_bytes
     }
 
-    /// The most often read chunks of `unit`, up to `max_bytes`, by segment and in offset order.
+    /// The most often searched chunks of `unit`, up to `max_bytes`, by segment and in offset order.
     pub(crate) fn list_chunks(&self, unit: UnitKey, max_bytes: u64) -> Vec<(SegmentSource, Vec<ChunkRange>)> {
         let state = self.0.lock();
         let mut chunks = Vec::new();
         for segment in state.segments.values().filter(|segment| segment.source.placement.unit == unit) {
-            let min_count =
-                if segment.source.placement.fetch_unit.is_some() { MIN_COPIED_READ_COUNT } else { 0 };
-            let copied_chunks = segment.chunks.iter().filter(|(_, chunk)| chunk.read_count >= min_count);
+            let copied_chunks =
+                segment.chunks.iter().filter(|(range, chunk)| chunk.is_copied(range, &segment.source));
             chunks.extend(copied_chunks.map(|(range, chunk)| (&segment.source, *range, chunk)));
         }
         chunks.sort_by_key(|(_, _, chunk)| Reverse((chunk.read_count, chunk.remaining_interval_count)));

@@ -2,15 +2,17 @@
 //!
 //! Invariants: a unit enters the table on the searchers that already serve it, so a join moves nothing. A replica
 //! count follows the request rate and the CPU cost, never a delay. A replica moves only if its searcher drains, is
-//! ejected, is overloaded or is outside the unit's origin zone, and it serves until its replacement does.
+//! ejected, stays overloaded or is outside the unit's origin zone, and it serves until its replacement does. A unit's
+//! oldest searcher stays its standby while it has room, so scale-in copies only what is new.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{MonotonicTime, NodeId, Timestamp};
+use dunlin_core::{HashMap, MonotonicTime, NodeId, Timestamp};
 
 use self::capacity::{Capacity, Demand};
+use self::moves::MovePlanner;
 use self::zones::{choose_zone, list_shard_zones, move_replica_to_origin};
 use crate::ReplicaState::{Draining, Loading, Serving, Standby};
 use crate::{
@@ -19,6 +21,9 @@ use crate::{
 };
 
 mod capacity;
+mod moves;
+#[cfg(test)]
+mod surge_model;
 #[cfg(test)]
 mod tests;
 mod zones;
@@ -26,45 +31,43 @@ mod zones;
 const PLAN_INTERVAL: Duration = Duration::from_secs(1);
 /// The minimum time between plans after an urgent report or a change of members.
 const URGENT_PLAN_INTERVAL: Duration = Duration::from_millis(100);
-/// For this long after a drain, no replica moves for load and no standby is added: its target may drain next.
+/// For this long after a drain, no replica moves for load and no optional one is added: its target may drain next.
 const SCALE_IN_SETTLING_TIME: Duration = Duration::from_secs(20);
 /// For this long after a unit has entered the table, each further searcher that reports serving it becomes a replica.
 const ENTRY_PERIOD: Duration = Duration::from_millis(1_500);
 const REPORT_LIFETIME: Duration = Duration::from_secs(3);
-/// The time constant of a unit's smoothed load.
+/// The time constant of the load that adds replicas.
 const LOAD_WINDOW: Duration = Duration::from_secs(5);
-/// A load that is this many times both the smoothed load and what the replicas are meant for is not smoothed.
-const SURGE_FACTOR: f32 = 1.4;
-/// From this many requests a second a shard unit has two replicas, so that a hedge has a warm target.
-const MIN_REPLICATED_RATE: f32 = 20.0;
-/// A shard unit with this rate and this working set is large: it takes too long to load once its searches surge, and
-/// each of its serving replicas loads many fresh bytes.
-const MIN_LARGE_UNIT_RATE: f32 = 3.0;
-const MIN_LARGE_UNIT_BYTES_PER_CORE: f32 = 12e6;
-/// A replica of a large unit takes this many times the usual load.
-const LARGE_UNIT_LOAD_FACTOR: f32 = 2.0;
-/// A large unit has up to this many replicas with its standbys, as far as all standbys fit in this share of the caches.
-const MAX_WARM_COUNT: f32 = 4.0;
-const STANDBY_CACHE_SHARE: f32 = 0.08;
-/// A newer unit gets no standby: in a cold tier its own load is urgent, and its working set is not known yet.
-const MIN_STANDBY_UNIT_AGE: Duration = Duration::from_secs(30);
-/// Replicas are dropped once this many times the load has needed fewer for `MIN_SHRINK_DELAY`.
+/// The time constant of the load that moves replicas.
+const SUSTAINED_LOAD_WINDOW: Duration = Duration::from_secs(20);
+/// The time constant with which a unit's highest replica count and size decay. A new replica reports only what it has
+/// read, and a burst of load would otherwise copy the unit each time.
+const PEAK_WINDOW: Duration = Duration::from_secs(60);
+/// A unit keeps the replicas that this many times its load needs.
 const SHRINK_MARGIN: f32 = 1.3;
-const MIN_SHRINK_DELAY: Duration = Duration::from_secs(10);
-/// The delay of a unit that has needed a dropped replica again within this time. Its load comes in bursts, and each would
-/// copy its bytes.
-const MAX_SHRINK_DELAY: Duration = Duration::from_secs(120);
-const MAX_FORMER_NODE_COUNT: usize = 6;
+/// From this many requests a second a unit has two replicas, so that a hedge has a warm target.
+const MIN_REPLICATED_RATE: f32 = 20.0;
+/// A search calls many slots or ranges and waits for the slowest. So from this rate those have an optional second replica,
+/// if it repays its bytes and the caches have room. They keep it down to a quarter of that load.
+const MIN_OPTIONAL_REPLICA_RATE: f32 = 2.0;
+/// A move for CPU or an optional replica needs a core of load for each such number of searched bytes. Copying and indexing
+/// those then costs what their searches do in about two minutes.
+const MAX_COPIED_BYTES_PER_BUSY_CORE: f32 = 4e9;
+/// A smaller unit is copied sooner than a standby is refreshed.
+const MIN_STANDBY_BYTES: u64 = 1 << 20;
+/// A unit is saturated if it needs over the first share of a searcher whose units together need over the second.
+const SATURATED_SHARES: [f32; 2] = [0.1, 0.6];
+/// A saturated unit's load is not smoothed if it has risen by this factor.
+const SURGE_FACTOR: f32 = 1.4;
 /// A `Loading` replica serves after this time even if it has not reported that it is loaded.
-const LOADING_TIMEOUT: Duration = Duration::from_secs(12);
-/// The same while the unit needs over `SATURATED_SHARE` of each serving searcher: a queue is worse than cache misses.
+const LOADING_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same for a saturated unit: a queue is worse than cache misses.
 const SATURATED_LOADING_TIMEOUT: Duration = Duration::from_millis(300);
-/// That timeout is extended by the time that the working set takes at this rate.
+/// That timeout is extended by the time that the searched bytes take at this rate.
 const SATURATED_LOAD_BYTES_PER_CORE_SECOND: f32 = 40e6;
-const SATURATED_SHARE: f32 = 0.7;
-/// What one serving replica sends to new ones at a time, unless one working set is larger. More would slow it down,
-/// and the backlog that it then works off would count as load.
-const MAX_SENT_BYTES_PER_CORE: f32 = 50e6;
+/// What loads at a time for each serving replica, unless two replicas are larger. A cold unit's requests cost several
+/// times a warm one's, so its first reports overstate the replicas that it needs.
+const MAX_LOADING_BYTES_PER_CORE: f32 = 250e6;
 /// Bounds the correction of a searcher's reported costs by its measured CPU use.
 const MAX_COST_FACTOR: f32 = 4.0;
 /// A unit without a request for this long leaves the table.
@@ -72,87 +75,230 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// Further units are placed by rendezvous hashing alone.
 const MAX_UNIT_COUNT: usize = 50_000;
 
+#[derive(Default)]
 struct UnitHistory {
-    /// Smoothed, over all replicas. `working_set_bytes` is that of the largest one.
+    /// Smoothed over `LOAD_WINDOW`, and summed over all replicas. The sizes are the peaks of the largest one.
     load: UnitLoad,
+    /// Smoothed over `SUSTAINED_LOAD_WINDOW`.
+    sustained_cores: f32,
+    sustained_rate: f32,
+    /// The peak of the replica count for `SHRINK_MARGIN` times the load.
+    retained_count: f32,
+    /// As of the latest reports.
+    is_saturated: bool,
     entry_time: MonotonicTime,
     request_time: MonotonicTime,
-    /// When the unit last had no replica to spare.
-    fully_used_time: MonotonicTime,
     /// When its current `Loading` replicas were first added.
     loading_time: MonotonicTime,
-    /// When it last made a serving replica a standby, unless it has grown since.
-    shrink_time: Option<MonotonicTime>,
-    shrink_delay: Duration,
-    /// The searchers that have served it, in the order of their joins.
-    former_nodes: Vec<NodeId>,
-    is_large: bool,
     origin_zone: Option<ZoneId>,
 }
 
 impl UnitHistory {
-    fn new(now: MonotonicTime) -> Self {
-        Self {
-            load: UnitLoad::default(),
-            entry_time: now,
-            request_time: now,
-            fully_used_time: now,
-            loading_time: now,
-            shrink_time: None,
-            shrink_delay: MIN_SHRINK_DELAY,
-            former_nodes: Vec::new(),
-            is_large: false,
-            origin_zone: None,
-        }
-    }
-
-    /// Keeps the oldest searchers, to which scale-in returns the unit.
-    fn record_former_nodes(&mut self, replicas: &[Replica], capacity: &Capacity) {
-        let nodes = &mut self.former_nodes;
-        nodes
-            .extend(replicas.iter().filter(|replica| replica.state.is_serving()).map(|replica| replica.node));
-        nodes.retain(|node| capacity.is_available(*node));
-        nodes.sort_unstable_by_key(|node| (capacity.get_join_number(*node), *node));
-        nodes.dedup();
-        nodes.truncate(MAX_FORMER_NODE_COUNT);
-    }
-
+    /// What each of `replica_count` active replicas needs.
     fn compute_demand(&self, replica_count: usize) -> Demand {
-        let busy_cores = self.load.busy_cores / replica_count.max(1) as f32;
-        Demand { busy_cores, bytes: self.load.working_set_bytes as f32 }
+        let share = 1.0 / replica_count.max(1) as f32;
+        Demand {
+            busy_cores: self.load.busy_cores * share,
+            sustained_cores: self.sustained_cores.min(self.load.busy_cores) * share,
+            bytes: self.load.working_set_bytes as f32,
+            searched_bytes: self.load.searched_bytes as f32,
+            standby_bytes: 0.0,
+        }
     }
 
     /// The replica count for `load_factor` times the unit's load.
-    fn compute_replica_count(&self, key: UnitKey, capacity: &Capacity, load_factor: f32) -> usize {
-        let replica_cores =
-            capacity.get_cores_per_replica() * if self.is_large { LARGE_UNIT_LOAD_FACTOR } else { 1.0 };
-        let count = (self.load.busy_cores * load_factor / replica_cores).ceil() as usize;
-        count.min(capacity.compute_max_replica_count(self.compute_demand(1))).max(
-            1 + usize::from(
-                key.is_shard_unit() && self.load.requests_per_second * load_factor >= MIN_REPLICATED_RATE,
-            ),
-        )
+    fn compute_replica_count(&self, capacity: &Capacity, load_factor: f32) -> usize {
+        let count = (self.load.busy_cores * load_factor / capacity.get_cores_per_replica()).ceil() as usize;
+        let min_count = 1 + usize::from(self.load.requests_per_second * load_factor >= MIN_REPLICATED_RATE);
+        count.min(capacity.compute_max_replica_count(self.compute_demand(1))).max(min_count)
     }
 }
 
-fn count_replicas(replicas: &[Replica], state: ReplicaState) -> usize {
-    replicas.iter().filter(|replica| replica.state == state).count()
+/// What the latest reports say about one unit.
+#[derive(Clone, Copy, Default)]
+struct UnitReports {
+    total: UnitLoad,
+    /// With its request rate, which is above 0.
+    busiest_searcher: Option<(NodeId, f32)>,
+    is_saturated: bool,
 }
 
-/// The nodes of the replicas that share the unit's load once all have loaded.
-fn list_active_nodes(replicas: &[Replica]) -> impl Iterator<Item = NodeId> + Clone {
-    replicas.iter().filter(|replica| matches!(replica.state, Loading | Serving)).map(|replica| replica.node)
+/// A unit during one plan. The `capacity` of its methods excludes it, unless they change that.
+struct Unit<'a> {
+    key: UnitKey,
+    replicas: Vec<Replica>,
+    history: &'a mut UnitHistory,
 }
 
-/// Adds `sign` times the unit's demand to the searchers of `replicas`.
-fn charge_replicas(capacity: &mut Capacity, history: &UnitHistory, replicas: &[Replica], sign: f32) {
-    let demand = history.compute_demand(list_active_nodes(replicas).count());
-    for Replica { node, state } in replicas {
-        match state {
-            Loading | Serving => capacity.add_demand(*node, demand, sign),
-            Standby => capacity.add_demand(*node, Demand { busy_cores: 0.0, ..demand }, sign),
-            Draining => {}
+impl Unit<'_> {
+    fn count_replicas(&self, state: ReplicaState) -> usize {
+        self.replicas.iter().filter(|replica| replica.state == state).count()
+    }
+
+    /// The nodes of the replicas that share the unit's load once all have loaded.
+    fn list_active_nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
+        let active = self.replicas.iter().filter(|replica| matches!(replica.state, Loading | Serving));
+        active.map(|replica| replica.node)
+    }
+
+    fn find_standby(&self) -> Option<NodeId> {
+        self.replicas.iter().find(|replica| replica.state == Standby).map(|replica| replica.node)
+    }
+
+    fn is_in_transition(&self) -> bool {
+        self.replicas.iter().any(|replica| matches!(replica.state, Loading | Draining))
+    }
+
+    /// Scale-in stops the newest searchers first.
+    fn find_oldest_searcher(&self, capacity: &Capacity) -> Option<NodeId> {
+        let nodes =
+            self.replicas.iter().map(|replica| replica.node).filter(|node| capacity.is_available(*node));
+        nodes.min_by_key(|node| capacity.get_join_number(*node))
+    }
+
+    /// Whether `node` becomes the unit's standby once it no longer serves it.
+    fn may_be_standby(&self, node: NodeId, capacity: &Capacity) -> bool {
+        self.history.load.searched_bytes >= MIN_STANDBY_BYTES
+            && self.find_oldest_searcher(capacity) == Some(node)
+    }
+
+    /// Adds `sign` times the unit's demand to its searchers.
+    fn charge_replicas(&self, capacity: &mut Capacity, sign: f32) {
+        let demand = self.history.compute_demand(self.list_active_nodes().count());
+        for &Replica { node, state } in &self.replicas {
+            if matches!(state, Loading | Serving) {
+                capacity.add_demand(node, demand, sign);
+            } else if self.may_be_standby(node, capacity) {
+                capacity.add_demand(node, demand.compute_standby_demand(), sign);
+            }
         }
+    }
+
+    /// Runs `update` with a `capacity` that excludes this unit.
+    fn update_replicas<T>(
+        &mut self,
+        capacity: &mut Capacity,
+        update: impl FnOnce(&mut Self, &Capacity) -> T,
+    ) -> T {
+        self.charge_replicas(capacity, -1.0);
+        let result = update(self, capacity);
+        self.charge_replicas(capacity, 1.0);
+        result
+    }
+
+    fn start_loading(&mut self, node: NodeId) {
+        self.replicas.retain(|replica| replica.node != node);
+        self.replicas.push(Replica { node, state: Loading });
+    }
+
+    fn set_state(&mut self, node: NodeId, state: ReplicaState) {
+        self.replicas
+            .iter_mut()
+            .filter(|replica| replica.node == node)
+            .for_each(|replica| replica.state = state);
+    }
+
+    /// Whether the unit's load is at least `load_factor` times that for an optional replica.
+    fn merits_optional_replica(&self, load_factor: f32) -> bool {
+        let UnitHistory { load, sustained_cores, sustained_rate, .. } = *self.history;
+        !self.key.is_shard_unit()
+            && sustained_rate >= load_factor * MIN_OPTIONAL_REPLICA_RATE
+            && sustained_cores * MAX_COPIED_BYTES_PER_BUSY_CORE >= load_factor * load.searched_bytes as f32
+    }
+
+    fn has_full_searcher(&self, capacity: &Capacity) -> bool {
+        self.list_active_nodes().any(|node| capacity.is_full(node, self.history.compute_demand(1)))
+    }
+
+    /// Retires the replicas of unavailable searchers, and adds or retires replicas as the load requires.
+    fn resize_replicas(&mut self, capacity: &Capacity) {
+        self.replicas.retain(|replica| replica.state.is_serving() || capacity.is_available(replica.node));
+        for replica in self.replicas.iter_mut().filter(|replica| !capacity.is_available(replica.node)) {
+            replica.state = Draining;
+        }
+        let (count, min_count) =
+            (self.list_active_nodes().count(), self.history.compute_replica_count(capacity, 1.0));
+        let demand = self.history.compute_demand(min_count);
+        let loads_per_source = (MAX_LOADING_BYTES_PER_CORE * capacity.get_mean_core_count()
+            / demand.searched_bytes.max(1.0))
+        .max(2.0);
+        let source_count = self.replicas.iter().filter(|replica| replica.state.is_serving()).count().max(1);
+        let max_load_count = (source_count as f32 * loads_per_source) as usize;
+        for _ in (count..min_count).take(max_load_count.saturating_sub(self.count_replicas(Loading))) {
+            // The standby's searcher has shed the unit, so it takes no growth that would overload it again.
+            let is_replacement = capacity.is_scaling_in() || self.count_replicas(Serving) == 0;
+            let standby = self.find_standby();
+            let node = standby
+                .filter(|node| !capacity.may_drain_next(*node))
+                .filter(|node| is_replacement || capacity.has_spare_cpu(*node, demand))
+                .or_else(|| {
+                    capacity.choose_searcher(
+                        &self.replicas,
+                        (demand, None),
+                        choose_zone(self, capacity),
+                        |_| true,
+                    )
+                })
+                .or(standby);
+            let Some(node) = node else { break };
+            self.start_loading(node);
+        }
+        if count <= min_count || self.count_replicas(Loading) > 0 {
+            return;
+        }
+        let optional_count =
+            1 + usize::from(self.merits_optional_replica(0.25) && !self.has_full_searcher(capacity));
+        let max_count = (self.history.retained_count.ceil() as usize).max(optional_count);
+        if count > max_count {
+            let is_remote = |node| {
+                max_count <= zones::MAX_ORIGIN_COUNT && capacity.get_zone(node) != self.history.origin_zone
+            };
+            let mut nodes: Vec<_> = self.list_active_nodes().collect();
+            // Scale-in stops the newest searchers first.
+            nodes.sort_by_key(|&node| {
+                (capacity.is_full(node, demand), is_remote(node), capacity.get_join_number(node))
+            });
+            nodes[max_count..].iter().for_each(|node| self.set_state(*node, Draining));
+        }
+    }
+
+    /// Lets `Loading` replicas serve when they are due, and then ends the `Draining` ones.
+    fn advance_states(
+        &mut self,
+        capacity: &Capacity,
+        is_loaded: impl Fn(NodeId) -> bool,
+        now: MonotonicTime,
+    ) {
+        let serving_count = self.replicas.iter().filter(|replica| replica.state.is_serving()).count();
+        let load_seconds = self.history.load.searched_bytes as f32
+            / SATURATED_LOAD_BYTES_PER_CORE_SECOND
+            / capacity.get_mean_core_count();
+        let timeout = match self.history.is_saturated {
+            true => SATURATED_LOADING_TIMEOUT + Duration::from_secs_f32(load_seconds),
+            false => LOADING_TIMEOUT,
+        };
+        let is_due = serving_count == 0 || now - self.history.loading_time >= timeout.min(LOADING_TIMEOUT);
+        for replica in self.replicas.iter_mut().filter(|replica| replica.state == Loading) {
+            if is_due || is_loaded(replica.node) {
+                replica.state = Serving;
+            }
+        }
+        if self.count_replicas(Loading) == 0 && self.count_replicas(Draining) > 0 {
+            let draining = self.replicas.iter().filter(|replica| replica.state == Draining);
+            if let Some(node) =
+                draining.map(|replica| replica.node).find(|node| self.may_be_standby(*node, capacity))
+            {
+                self.set_state(node, Standby);
+            }
+            self.replicas.retain(|replica| replica.state != Draining);
+        }
+    }
+
+    /// Removes each standby that is not the oldest searcher, or lacks the room.
+    fn remove_standbys(&mut self, capacity: &Capacity) {
+        let retained_node = (self.find_oldest_searcher(capacity))
+            .filter(|node| capacity.has_standby_room(*node, self.history.compute_demand(1)));
+        self.replicas.retain(|replica| replica.state != Standby || Some(replica.node) == retained_node);
     }
 }
 
@@ -160,6 +306,7 @@ fn charge_replicas(capacity: &mut Capacity, history: &UnitHistory, replicas: &[R
 pub(super) struct ReplicaPlanner {
     reports: BTreeMap<NodeId, (ReplicaReport, MonotonicTime)>,
     histories: BTreeMap<UnitKey, UnitHistory>,
+    moves: MovePlanner,
     plan_time: MonotonicTime,
     next_rebalance_time: MonotonicTime,
     /// The join time of the searcher that drained last, and when the tier counts as settled again.
@@ -195,59 +342,56 @@ impl ReplicaPlanner {
         self.last_drain = drain.or(self.last_drain.filter(|(_, settled_time)| now < *settled_time));
         let drained_join_time = self.last_drain.map(|(join_time, _)| join_time);
         let mut capacity = Capacity::new(members, busy_cores, &self.reports, drained_join_time);
-        let mut units = table.units.clone();
-        self.update_histories(&mut units, &capacity, elapsed, now);
-        units
-            .iter()
-            .for_each(|(key, replicas)| charge_replicas(&mut capacity, &self.histories[key], replicas, 1.0));
+        let mut entries = table.units.clone();
+        self.update_histories(&mut entries, &capacity, elapsed, now);
+        let mut units = Vec::with_capacity(entries.len());
+        for ((&key, listed), history) in entries.iter().zip(self.histories.values_mut()) {
+            let replicas = listed.iter().copied().filter(|replica| members.contains_key(&replica.node));
+            history.origin_zone = table.get_origin_zone(key);
+            let unit = Unit { key, replicas: replicas.collect(), history };
+            if unit.count_replicas(Loading) == 0 {
+                unit.history.loading_time = now;
+            }
+            unit.charge_replicas(&mut capacity, 1.0);
+            units.push(unit);
+        }
         capacity.update_memory_limit();
-        let large_units = self.histories.values().filter(|history| history.is_large);
-        let large_bytes: f32 = large_units.map(|history| history.load.working_set_bytes as f32).sum();
-        let warm_count = 1.0 + STANDBY_CACHE_SHARE * capacity.sum_cache_bytes() / large_bytes.max(1.0);
-        // The largest units choose their searchers first.
-        let mut ordered: Vec<_> = units.iter_mut().zip(self.histories.values_mut()).collect();
-        ordered.sort_by(|first, second| second.1.load.busy_cores.total_cmp(&first.1.load.busy_cores));
+        // The busiest units choose their searchers first, and lose their standbys last.
+        units.sort_by(|first, second| {
+            second.history.load.busy_cores.total_cmp(&first.history.load.busy_cores)
+        });
         let may_rebalance = now >= self.next_rebalance_time && self.last_drain.is_none();
+        // One unit in each interval.
+        let mut may_change_zone = may_rebalance;
+        for unit in &mut units {
+            let key = unit.key;
+            let is_loaded =
+                |node| self.reports.get(&node).is_some_and(|(report, _)| report.loaded_units.contains(&key));
+            unit.update_replicas(&mut capacity, |unit, capacity| {
+                unit.resize_replicas(capacity);
+                may_change_zone = may_change_zone && !move_replica_to_origin(unit, capacity);
+                unit.advance_states(capacity, is_loaded, now);
+            });
+        }
+        for unit in units.iter_mut().rev().filter(|unit| unit.count_replicas(Standby) > 0) {
+            unit.update_replicas(&mut capacity, Unit::remove_standbys);
+        }
         if may_rebalance {
             self.next_rebalance_time = now + PLAN_INTERVAL;
+            self.moves.plan_moves(&mut units, &mut capacity, now);
         }
-        // One unit in each interval.
-        let (mut may_add_standby, mut may_change_zone) = (may_rebalance, may_rebalance);
-        for ((key, listed), history) in ordered {
-            charge_replicas(&mut capacity, history, listed, -1.0);
-            history.origin_zone = table.get_origin_zone(*key);
-            let mut replicas = listed.to_vec();
-            replicas.retain(|replica| members.contains_key(&replica.node));
-            if count_replicas(&replicas, Loading) == 0 {
-                history.loading_time = now;
-            }
-            resize_unit(*key, &mut replicas, history, &capacity, now);
-            let warm_count = if history.is_large { warm_count.min(MAX_WARM_COUNT) } else { 0.0 };
-            resize_standbys(&mut replicas, warm_count, history, &capacity, &mut may_add_standby, now);
-            if may_rebalance {
-                move_overloaded_replica(&mut replicas, history, &mut capacity);
-            }
-            may_change_zone = may_change_zone && !move_replica_to_origin(&mut replicas, history, &capacity);
-            let is_loaded =
-                |node| self.reports.get(&node).is_some_and(|(report, _)| report.loaded_units.contains(key));
-            advance_states(&mut replicas, history, &capacity, is_loaded, now);
-            charge_replicas(&mut capacity, history, &replicas, 1.0);
-            if replicas[..] != listed[..] {
-                history.record_former_nodes(listed, &capacity);
-                let [old_count, new_count] =
-                    [&listed[..], &replicas[..]].map(|replicas| list_active_nodes(replicas).count());
-                if old_count != new_count && old_count.max(new_count) > 2 {
-                    tracing::info!(unit = key.0, old_count, new_count, load = ?history.load, "changed a replica count");
-                }
+        for Unit { key, replicas, .. } in units {
+            if replicas.is_empty() {
+                entries.remove(&key);
+            } else if let Some(listed) = entries.get_mut(&key).filter(|listed| listed[..] != replicas[..]) {
                 *listed = replicas.into();
             }
         }
-        units.retain(|_, replicas| !replicas.is_empty());
         let shard_zones = list_shard_zones(table, members, shard_owners, &capacity, may_rebalance);
-        let has_changed = units != table.units || shard_zones != table.shard_zones;
+        let has_changed = entries != table.units || shard_zones != table.shard_zones;
         if has_changed {
-            *table =
-                Arc::new(AssignmentTable { units, range_starts: table.range_starts.clone(), shard_zones });
+            let range_starts = table.range_starts.clone();
+            *table = Arc::new(AssignmentTable { units: entries, range_starts, shard_zones });
         }
         has_changed
     }
@@ -277,22 +421,25 @@ impl ReplicaPlanner {
         elapsed: Duration,
         now: MonotonicTime,
     ) {
-        // The sum of each unit's reports, and the highest rate among them with its searcher.
-        let mut totals = BTreeMap::<UnitKey, (UnitLoad, f32, NodeId)>::new();
+        let mut totals = HashMap::<UnitKey, UnitReports>::default();
         for ((node, (report, _)), cost_factor) in self.reports.iter().zip(self.compute_cost_factors()) {
+            let [min_unit_cores, min_searcher_cores] =
+                SATURATED_SHARES.map(|share| share * capacity.get_core_count(*node) / cost_factor);
+            let searcher_cores: f32 = report.loads.iter().map(|(_, load)| load.busy_cores).sum();
             for (key, load) in &report.loads {
-                let (total, max_rate, busiest_node) =
-                    totals.entry(*key).or_insert((UnitLoad::default(), 0.0, *node));
+                let UnitReports { total, busiest_searcher, is_saturated } = totals.entry(*key).or_default();
+                *is_saturated |= searcher_cores > min_searcher_cores && load.busy_cores > min_unit_cores;
                 total.requests_per_second += load.requests_per_second;
                 total.busy_cores += load.busy_cores * cost_factor;
                 total.working_set_bytes = total.working_set_bytes.max(load.working_set_bytes);
-                if load.requests_per_second > *max_rate {
-                    (*max_rate, *busiest_node) = (load.requests_per_second, *node);
+                total.searched_bytes = total.searched_bytes.max(load.searched_bytes);
+                if load.requests_per_second > busiest_searcher.map_or(0.0, |(_, rate)| rate) {
+                    *busiest_searcher = Some((*node, load.requests_per_second));
                 }
             }
         }
-        for (key, &(_, max_rate, node)) in &totals {
-            if max_rate > 0.0 && units.len() < MAX_UNIT_COUNT {
+        for (key, reports) in &totals {
+            if let Some((node, _)) = reports.busiest_searcher.filter(|_| units.len() < MAX_UNIT_COUNT) {
                 units.entry(*key).or_insert_with(|| [Replica { node, state: Serving }].into());
             }
         }
@@ -308,149 +455,43 @@ impl ReplicaPlanner {
                 }
             }
         }
-        let weight = 1.0 - (-elapsed.min(PLAN_INTERVAL).div_duration_f32(LOAD_WINDOW)).exp();
+        let [decay, sustained_decay, peak_decay] = [LOAD_WINDOW, SUSTAINED_LOAD_WINDOW, PEAK_WINDOW]
+            .map(|window| (-elapsed.min(PLAN_INTERVAL).div_duration_f32(window)).exp());
+        let smooth_value =
+            |value: &mut f32, sample: f32, decay: f32| *value = sample + (*value - sample) * decay;
+        let update_peak =
+            |peak: &mut u64, sample: u64| *peak = sample.max((*peak as f32 * peak_decay) as u64);
         units.retain(|key, replicas| {
-            let history = self.histories.entry(*key).or_insert_with(|| UnitHistory::new(now));
-            let (sample, load) =
-                (totals.get(key).map(|total| total.0).unwrap_or_default(), &mut history.load);
-            let planned_cores = capacity.get_cores_per_replica() * replicas.len() as f32;
-            let is_surge = sample.busy_cores > SURGE_FACTOR * load.busy_cores.max(planned_cores);
-            let weight = if is_surge { 1.0 } else { weight };
-            load.busy_cores += (sample.busy_cores - load.busy_cores) * weight;
-            load.requests_per_second += (sample.requests_per_second - load.requests_per_second) * weight;
-            load.working_set_bytes = sample.working_set_bytes;
-            let threshold_factor = if history.is_large { 0.4 } else { 1.0 };
-            history.is_large = key.is_shard_unit()
-                && load.requests_per_second >= MIN_LARGE_UNIT_RATE * threshold_factor
-                && load.working_set_bytes as f32
-                    >= MIN_LARGE_UNIT_BYTES_PER_CORE * capacity.get_mean_core_count() * threshold_factor;
+            let UnitReports { total: sample, is_saturated, .. } =
+                totals.get(key).copied().unwrap_or_default();
+            let history = self.histories.entry(*key).or_insert_with(|| UnitHistory {
+                entry_time: now,
+                request_time: now,
+                loading_time: now,
+                ..UnitHistory::default()
+            });
+            history.is_saturated = is_saturated;
+            let load = &mut history.load;
+            let is_surge = is_saturated && sample.busy_cores > SURGE_FACTOR * load.busy_cores;
+            let [decay, sustained_decay] = if is_surge { [0.0; 2] } else { [decay, sustained_decay] };
+            smooth_value(&mut load.busy_cores, sample.busy_cores, decay);
+            smooth_value(&mut load.requests_per_second, sample.requests_per_second, decay);
+            smooth_value(&mut history.sustained_cores, sample.busy_cores, sustained_decay);
+            smooth_value(&mut history.sustained_rate, sample.requests_per_second, sustained_decay);
+            update_peak(&mut load.working_set_bytes, sample.working_set_bytes.max(sample.searched_bytes));
+            update_peak(&mut load.searched_bytes, sample.searched_bytes);
+            // A new unit, or any under a new leader, keeps its replicas until its load is known.
+            let needed_count = match now - history.entry_time < ENTRY_PERIOD {
+                true => replicas.iter().filter(|replica| replica.state == Serving).count(),
+                false => 0,
+            }
+            .max(history.compute_replica_count(capacity, SHRINK_MARGIN));
+            history.retained_count = (history.retained_count * peak_decay).max(needed_count as f32);
             if sample.requests_per_second > 0.0 {
                 history.request_time = now;
             }
             now - history.request_time < IDLE_TIMEOUT
         });
         self.histories.retain(|key, _| units.contains_key(key));
-    }
-}
-
-/// Retires the replicas of unavailable searchers, and adds active replicas or makes them standbys as the load requires.
-fn resize_unit(
-    key: UnitKey,
-    replicas: &mut Vec<Replica>,
-    history: &mut UnitHistory,
-    capacity: &Capacity,
-    now: MonotonicTime,
-) {
-    replicas.retain(|replica| replica.state.is_serving() || capacity.is_available(replica.node));
-    for replica in replicas.iter_mut().filter(|replica| !capacity.is_available(replica.node)) {
-        replica.state = Draining;
-    }
-    let [min_count, max_count] =
-        [1.0, SHRINK_MARGIN].map(|factor| history.compute_replica_count(key, capacity, factor));
-    let (count, demand) = (list_active_nodes(replicas).count(), history.compute_demand(min_count));
-    let loads_per_source =
-        (MAX_SENT_BYTES_PER_CORE * capacity.get_mean_core_count() / demand.bytes.max(1.0)).max(1.0);
-    if count < min_count
-        && let Some(time) = history.shrink_time.take()
-    {
-        history.shrink_delay =
-            if now - time < MAX_SHRINK_DELAY { MAX_SHRINK_DELAY } else { MIN_SHRINK_DELAY };
-    }
-    for _ in count..min_count {
-        let source_count = replicas.iter().filter(|replica| replica.state.is_serving()).count().max(1);
-        if let Some(standby) = replicas
-            .iter_mut()
-            .find(|replica| replica.state == Standby && !capacity.may_drain_next(replica.node))
-        {
-            standby.state = Serving;
-        } else if count_replicas(replicas, Loading) < (source_count as f32 * loads_per_source) as usize {
-            replicas.retain(|replica| replica.state != Standby);
-            let zone = choose_zone(replicas, Loading, history, capacity);
-            let node = capacity.choose_searcher(replicas, &history.former_nodes, demand, zone);
-            replicas.extend(node.map(|node| Replica { node, state: Loading }));
-        }
-    }
-    if count <= max_count || count_replicas(replicas, Loading) > 0 {
-        history.fully_used_time = now;
-    } else if now - history.fully_used_time >= history.shrink_delay {
-        history.shrink_time = Some(now);
-        // Scale-in stops the newest searchers first.
-        let is_remote =
-            |node| max_count <= zones::MAX_ORIGIN_COUNT && capacity.get_zone(node) != history.origin_zone;
-        replicas.sort_by_key(|replica| (is_remote(replica.node), capacity.get_join_number(replica.node)));
-        let serving = replicas.iter_mut().filter(|replica| replica.state == Serving);
-        serving.skip(max_count).for_each(|replica| replica.state = Standby);
-    }
-}
-
-/// Adds or drops standbys until the number of replicas is `warm_count`, rounded either way.
-fn resize_standbys(
-    replicas: &mut Vec<Replica>,
-    warm_count: f32,
-    history: &UnitHistory,
-    capacity: &Capacity,
-    may_add: &mut bool,
-    now: MonotonicTime,
-) {
-    while replicas.len() > warm_count.ceil() as usize
-        && let Some(index) = replicas.iter().rposition(|replica| replica.state == Standby)
-    {
-        replicas.remove(index);
-    }
-    if replicas.len() < warm_count as usize
-        && now - history.entry_time >= MIN_STANDBY_UNIT_AGE
-        && std::mem::take(may_add)
-    {
-        for _ in replicas.len()..warm_count as usize {
-            let zone = choose_zone(replicas, Standby, history, capacity);
-            let demand = history.compute_demand(warm_count as usize);
-            let node = capacity.choose_searcher(replicas, &history.former_nodes, demand, zone);
-            replicas.extend(node.map(|node| Replica { node, state: Standby }));
-        }
-    }
-}
-
-/// Starts to move one replica whose searcher is overloaded, if another has room. `capacity` excludes this unit.
-fn move_overloaded_replica(replicas: &mut Vec<Replica>, history: &UnitHistory, capacity: &mut Capacity) {
-    if replicas.iter().any(|replica| matches!(replica.state, Loading | Draining)) {
-        return;
-    }
-    let demand = history.compute_demand(count_replicas(replicas, Serving));
-    for index in 0..replicas.len() {
-        if replicas[index].state == Serving
-            && let Some(node) = capacity.plan_move(replicas[index].node, replicas, demand)
-        {
-            replicas[index].state = Draining;
-            return replicas.push(Replica { node, state: Loading });
-        }
-    }
-}
-
-/// Lets `Loading` replicas serve when they are due, and then removes the `Draining` ones.
-fn advance_states(
-    replicas: &mut Vec<Replica>,
-    history: &UnitHistory,
-    capacity: &Capacity,
-    is_loaded: impl Fn(NodeId) -> bool,
-    now: MonotonicTime,
-) {
-    let serving_count = replicas.iter().filter(|replica| replica.state.is_serving()).count();
-    let is_saturated =
-        history.compute_demand(serving_count).busy_cores > SATURATED_SHARE * capacity.get_mean_core_count();
-    let load_seconds = history.load.working_set_bytes as f32
-        / SATURATED_LOAD_BYTES_PER_CORE_SECOND
-        / capacity.get_mean_core_count();
-    let timeout = if is_saturated {
-        (SATURATED_LOADING_TIMEOUT + Duration::from_secs_f32(load_seconds)).min(LOADING_TIMEOUT)
-    } else {
-        LOADING_TIMEOUT
-    };
-    for replica in replicas.iter_mut().filter(|replica| replica.state == Loading) {
-        if serving_count == 0 || now - history.loading_time >= timeout || is_loaded(replica.node) {
-            replica.state = Serving;
-        }
-    }
-    if count_replicas(replicas, Loading) == 0 {
-        replicas.retain(|replica| replica.state != Draining);
     }
 }

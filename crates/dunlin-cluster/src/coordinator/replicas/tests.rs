@@ -55,6 +55,23 @@ impl Tier {
         [0, 1, 2].map(|zone| replicas.clone().filter(|replica| replica.node.0 % 3 == zone).count())
     }
 
+    /// Over all units.
+    fn count_replicas(&self, state: ReplicaState) -> usize {
+        self.table
+            .units
+            .values()
+            .flat_map(|replicas| replicas.iter())
+            .filter(|replica| replica.state == state)
+            .count()
+    }
+
+    /// The number of units that `node` serves.
+    fn count_served_units(&self, node: u64) -> usize {
+        (0..self.busy_cores.len() as u64)
+            .filter(|unit| self.list_serving_nodes(*unit).contains(&node))
+            .count()
+    }
+
     fn get_member(&mut self, number: u64) -> &mut Member {
         Arc::make_mut(self.members.get_mut(&NodeId(number)).unwrap())
     }
@@ -75,8 +92,12 @@ impl Tier {
                     let nodes = self.list_serving_nodes(unit);
                     let (busy_cores, working_set_bytes) =
                         (busy_cores / nodes.len() as f32, self.working_set_bytes);
-                    let load =
-                        UnitLoad { requests_per_second: busy_cores * 100.0, busy_cores, working_set_bytes };
+                    let load = UnitLoad {
+                        requests_per_second: busy_cores * 100.0,
+                        busy_cores,
+                        working_set_bytes,
+                        searched_bytes: working_set_bytes,
+                    };
                     report.loads.extend(nodes.contains(&node.0).then_some((create_key(unit), load)));
                 }
                 let loading = Replica { node, state: ReplicaState::Loading };
@@ -100,8 +121,8 @@ fn join_moves_nothing() {
 }
 
 #[test]
-fn surge_adds_replicas_in_one_step_on_idle_searchers_and_scale_in_only_drops_them() {
-    let mut tier = Tier::start(vec![0.01; 8]);
+fn surge_adds_replicas_in_one_step_on_idle_searchers_and_scale_in_restores_the_table() {
+    let mut tier = Tier { working_set_bytes: 10_000_000, ..Tier::start(vec![0.01; 8]) };
     let table = tier.table.clone();
     tier.add_searchers(26);
     tier.busy_cores[..2].fill(1.9);
@@ -109,11 +130,11 @@ fn surge_adds_replicas_in_one_step_on_idle_searchers_and_scale_in_only_drops_the
     let mut nodes = [tier.list_serving_nodes(0), tier.list_serving_nodes(1)].concat();
     nodes.sort_unstable();
     nodes.dedup();
-    assert_eq!(nodes.len(), 20);
+    assert_eq!(nodes.len(), 14);
     tier.busy_cores.fill(0.01);
     tier.run_seconds(15);
     (4..30).for_each(|number| tier.get_member(number).status = MemberStatus::Draining);
-    tier.run_seconds(1);
+    tier.run_seconds(2);
     assert_eq!(tier.table, table);
 }
 
@@ -137,12 +158,12 @@ fn unavailable_searcher_serves_until_another_has_loaded_its_unit() {
 
 #[test]
 fn overloaded_searchers_shed_units_until_they_fit() {
-    for (busy_cores, working_set_bytes) in [(0.03, 0), (0.001, 160_000_000)] {
+    for (busy_cores, working_set_bytes, expected_count) in [(0.03, 0, 2), (0.001, 160_000_000, 4)] {
         let mut tier = Tier { working_set_bytes, ..Tier::start(vec![busy_cores; 40]) };
         tier.add_searchers(26);
-        tier.run_seconds(20);
+        tier.run_seconds(40);
         let table = tier.table.clone();
-        assert_eq!((0..40).filter(|unit| tier.list_serving_nodes(*unit) == [0]).count(), 4);
+        assert_eq!(tier.count_served_units(0), expected_count);
         tier.run_seconds(60);
         assert_eq!(tier.table, table);
     }
@@ -161,25 +182,69 @@ fn new_leader_keeps_the_table_and_idle_units_expire() {
 }
 
 #[test]
-fn large_units_get_standbys_that_serve_at_once_and_are_not_replaced_in_scale_in() {
-    let mut tier = Tier { working_set_bytes: 100_000_000, ..Tier::start(vec![0.08; 4]) };
+fn oldest_searchers_stay_standbys_and_scale_in_loads_on_no_other_searcher() {
+    let mut tier = Tier { working_set_bytes: 50_000_000, ..Tier::start(vec![0.04; 40]) };
     tier.run_seconds(10);
     let table = tier.table.clone();
     tier.add_searchers(26);
-    tier.run_seconds(10);
-    assert!(tier.table.units.values().all(|replicas| count_replicas(replicas, Standby) == 3));
-    (tier.busy_cores[0], tier.is_loading_stalled) = (6.0, true);
-    tier.run_seconds(1);
-    let replicas = &tier.table.units[&create_key(0)];
-    assert_eq!([Serving, Loading].map(|state| count_replicas(replicas, state)), [4, 4]);
-    (tier.busy_cores[0], tier.is_loading_stalled) = (0.08, false);
     tier.run_seconds(60);
+    assert_eq!([Serving, Standby].map(|state| tier.count_replicas(state)), [40, 32]);
+    // A new leader plans before its first report.
+    let scaled_table = tier.table.clone();
+    tier.planner = ReplicaPlanner::default();
+    let now = MonotonicTime::default() + Duration::from_secs(tier.seconds.into());
+    tier.planner.update_table(&mut tier.table, &tier.members, &[], now);
+    tier.run_seconds(60);
+    assert_eq!(tier.table, scaled_table);
     for number in (4..30).rev() {
+        let previous_table = tier.table.clone();
         tier.get_member(number).status = MemberStatus::Draining;
-        tier.run_seconds(1);
-        assert!(tier.table.units.values().all(|replicas| count_replicas(replicas, Loading) == 0));
+        tier.run_seconds(2);
+        for (key, replicas) in &tier.table.units {
+            let previous_nodes: Vec<_> =
+                previous_table.units[key].iter().map(|replica| replica.node).collect();
+            assert!(replicas.iter().all(|replica| previous_nodes.contains(&replica.node)));
+        }
     }
     assert_eq!(tier.table, table);
+}
+
+#[test]
+fn replica_moves_only_for_a_lasting_load_that_repays_its_bytes() {
+    for (working_set_bytes, seconds, is_moved) in
+        [(20_000_000, 4, false), (20_000_000, 60, true), (150_000_000, 60, false)]
+    {
+        let mut tier =
+            Tier { working_set_bytes, extra_cache_bytes: 2_000_000_000, ..Tier::start(vec![0.001; 40]) };
+        tier.add_searchers(26);
+        tier.run_seconds(5);
+        let table = tier.table.clone();
+        tier.busy_cores.fill(0.03);
+        tier.run_seconds(seconds);
+        tier.busy_cores.fill(0.001);
+        tier.run_seconds(20);
+        assert_eq!(tier.table != table, is_moved, "{working_set_bytes} bytes, {seconds} s");
+    }
+}
+
+#[test]
+fn units_that_together_saturate_a_searcher_leave_it_within_seconds() {
+    let mut tier = Tier { working_set_bytes: 10_000_000, ..Tier::start(vec![0.001; 16]) };
+    tier.add_searchers(26);
+    tier.busy_cores.iter_mut().step_by(4).for_each(|cores| *cores = 0.18);
+    tier.run_seconds(4);
+    assert!(tier.count_served_units(0) <= 1, "{:?}", tier.table);
+}
+
+#[test]
+fn saturated_unit_loads_several_replicas_at_once() {
+    let mut tier = Tier { working_set_bytes: 60_000_000, ..Tier::start(vec![0.01]) };
+    tier.add_searchers(26);
+    (tier.busy_cores[0], tier.is_loading_stalled) = (6.0, true);
+    tier.run_seconds(1);
+    assert_eq!([Serving, Loading].map(|state| tier.count_replicas(state)), [1, 4]);
+    tier.run_seconds(3);
+    assert_eq!([Serving, Loading].map(|state| tier.count_replicas(state)), [5, 15]);
 }
 
 #[test]
@@ -201,10 +266,9 @@ fn scale_in_moves_each_unit_once() {
 }
 
 #[test]
-fn searchers_keep_bytes_by_their_own_capacity_and_take_their_units_back() {
+fn searchers_keep_bytes_by_their_own_capacity_and_scale_in_refills_them_evenly() {
     let mut tier = Tier::start(vec![0.001; 80]);
     (tier.working_set_bytes, tier.extra_cache_bytes) = (130_000_000, 2_000_000_000);
-    let table = tier.table.clone();
     tier.add_searchers(12);
     tier.run_seconds(60);
     assert_eq!(tier.table.count_replicas(NodeId(0)), 16);
@@ -212,7 +276,7 @@ fn searchers_keep_bytes_by_their_own_capacity_and_take_their_units_back() {
         tier.get_member(number).status = MemberStatus::Draining;
         tier.run_seconds(2);
     }
-    assert_eq!(tier.table, table);
+    assert_eq!([0, 1, 2, 3].map(|node| tier.count_served_units(node)), [20; 4]);
 }
 
 #[test]
@@ -226,7 +290,7 @@ fn unit_with_recurring_bursts_keeps_its_replicas() {
         tier.run_seconds(idle_seconds);
         tier.list_serving_nodes(0).len()
     };
-    assert_eq!([30, 30, 30, 150].map(&mut run_burst), [1, 4, 4, 1]);
+    assert_eq!([30, 30, 30, 150].map(&mut run_burst), [3, 2, 2, 1]);
 }
 
 #[test]
@@ -249,15 +313,9 @@ fn searcher_gets_only_one_of_the_units_that_fill_most_of_a_cache() {
 fn replicas_follow_the_zone_of_the_owner_and_further_ones_spread() {
     let mut tier = Tier::start_in_zones(vec![0.02; 12], 0);
     assert!((0..12).all(|unit| tier.count_by_zone(unit, Serving)[(unit as usize + 1) % 3] == 1));
-    (tier.shard_owners[0], tier.busy_cores[1]) = (Some(NodeId(0)), 1.1);
+    (tier.shard_owners[0], tier.busy_cores[1]) = (Some(NodeId(0)), 1.7);
     tier.run_seconds(30);
     assert_eq!([0, 1].map(|unit| tier.count_by_zone(unit, Serving)), [[1, 0, 0], [2, 2, 2]]);
-}
-
-#[test]
-fn large_unit_has_replicas_in_every_zone() {
-    let tier = Tier::start_in_zones(vec![0.21], 50_000_000);
-    assert_eq!([Serving, Standby].map(|state| tier.count_by_zone(0, state)), [[0, 2, 0], [1, 0, 1]]);
 }
 
 #[test]

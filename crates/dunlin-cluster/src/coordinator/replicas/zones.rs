@@ -1,17 +1,17 @@
 //! Chooses the zones of replicas. See `journal/zones.md`.
 //!
 //! Each zone with a serving replica receives a copy of the unit's fresh segments. So the first replicas are in the origin
-//! zone, where those are built. Standbys and all further replicas spread over the zones.
+//! zone, where those are built. All further replicas spread over the zones.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dunlin_core::{NodeId, ShardId};
 
+use super::Unit;
 use super::capacity::Capacity;
-use super::{UnitHistory, count_replicas, list_active_nodes};
-use crate::ReplicaState::{Draining, Loading, Serving, Standby};
-use crate::{AssignmentTable, Member, Replica, ReplicaState, ZoneId};
+use crate::ReplicaState::{Draining, Serving};
+use crate::{AssignmentTable, Member, ZoneId};
 
 /// One replica and the target of its hedges.
 pub(super) const MAX_ORIGIN_COUNT: usize = 2;
@@ -45,71 +45,46 @@ pub(super) fn list_shard_zones(
     (0..).zip(shard_owners).map(select_zone).collect()
 }
 
-/// The origin zone, if it should have another active replica. A large unit takes long to load after the loss of a zone,
-/// so it has two there only if it has a standby elsewhere.
-fn find_underused_origin(replicas: &[Replica], history: &UnitHistory, capacity: &Capacity) -> Option<ZoneId> {
-    let origin = history.origin_zone.filter(|zone| capacity.zones.contains(zone))?;
+/// The origin zone, if it should have another active replica.
+fn find_underused_origin(unit: &Unit<'_>, capacity: &Capacity) -> Option<ZoneId> {
+    let origin = unit.history.origin_zone.filter(|zone| capacity.zones.contains(zone))?;
     let is_in_origin = |node: &NodeId| capacity.get_zone(*node) == Some(origin);
-    let has_remote_standby =
-        replicas.iter().any(|replica| replica.state == Standby && !is_in_origin(&replica.node));
-    let max_count = if history.is_large && !has_remote_standby { 1 } else { MAX_ORIGIN_COUNT };
-    (list_active_nodes(replicas).filter(is_in_origin).count() < max_count).then_some(origin)
+    (unit.list_active_nodes().filter(is_in_origin).count() < MAX_ORIGIN_COUNT).then_some(origin)
 }
 
-/// The preferred zone of a replica that is added to `replicas` in `state`.
-pub(super) fn choose_zone(
-    replicas: &[Replica],
-    state: ReplicaState,
-    history: &UnitHistory,
-    capacity: &Capacity,
-) -> Option<ZoneId> {
-    if state != Standby
-        && let Some(origin) = find_underused_origin(replicas, history, capacity)
-    {
-        return Some(origin);
-    }
-    let list_zones = || replicas.iter().filter_map(|replica| capacity.get_zone(replica.node));
-    // Each unit breaks ties differently. A slot's first replica has no preference.
-    let seed = replicas.iter().find(|replica| capacity.is_available(replica.node))?.node.0;
-    let compute_rank = |zone: &ZoneId| {
-        (list_zones().filter(|other| other == zone).count(), seed.wrapping_mul(2 * u64::from(zone.0) + 1))
-    };
-    capacity.zones.iter().copied().min_by_key(compute_rank)
+/// The preferred zone of a replica that is added to `unit`.
+pub(super) fn choose_zone(unit: &Unit<'_>, capacity: &Capacity) -> Option<ZoneId> {
+    find_underused_origin(unit, capacity).or_else(|| {
+        let list_zones = || unit.list_active_nodes().filter_map(|node| capacity.get_zone(node));
+        // Each unit breaks ties differently. A slot's first replica has no preference.
+        let seed = unit.list_active_nodes().next()?.0;
+        let compute_rank = |zone: &ZoneId| {
+            (list_zones().filter(|other| other == zone).count(), seed.wrapping_mul(2 * u64::from(zone.0) + 1))
+        };
+        capacity.zones.iter().copied().min_by_key(compute_rank)
+    })
 }
 
 /// Starts to move one replica into the origin zone, if a searcher there has capacity. Returns whether it did. A busier
 /// unit keeps its replicas spread. `capacity` excludes this unit.
-pub(super) fn move_replica_to_origin(
-    replicas: &mut Vec<Replica>,
-    history: &UnitHistory,
-    capacity: &Capacity,
-) -> bool {
-    let Some(origin) = find_underused_origin(replicas, history, capacity) else { return false };
-    let is_remote =
-        |replica: &Replica| replica.state == Serving && capacity.get_zone(replica.node) != Some(origin);
-    let serving_count = count_replicas(replicas, Serving);
-    let Some(source_index) = replicas.iter().rposition(is_remote) else { return false };
-    if serving_count > MAX_ORIGIN_COUNT
-        || replicas.iter().any(|replica| matches!(replica.state, Loading | Draining))
-    {
+pub(super) fn move_replica_to_origin(unit: &mut Unit<'_>, capacity: &Capacity) -> bool {
+    let Some(origin) = find_underused_origin(unit, capacity) else { return false };
+    let is_in_origin = |node| capacity.get_zone(node) == Some(origin);
+    let serving_count = unit.count_replicas(Serving);
+    let source = unit.list_active_nodes().filter(|node| !is_in_origin(*node)).last();
+    let Some(source) = source.filter(|_| serving_count <= MAX_ORIGIN_COUNT && !unit.is_in_transition())
+    else {
         return false;
-    }
-    let (source, demand) = (replicas[source_index].node, history.compute_demand(serving_count));
-    let is_suitable = |node: &NodeId| {
-        capacity.get_zone(*node) == Some(origin) && capacity.has_capacity(source, *node, demand)
     };
-    // A standby lacks only the small segments.
-    if let Some(index) =
-        replicas.iter().position(|replica| replica.state == Standby && is_suitable(&replica.node))
-    {
-        replicas[index].state = Loading;
-    } else if let Some(node) =
-        capacity.choose_searcher(replicas, &[], demand, Some(origin)).filter(is_suitable)
-    {
-        replicas.push(Replica { node, state: Loading });
-    } else {
-        return false;
-    }
-    replicas[source_index].state = Draining;
+    let demand = unit.history.compute_demand(serving_count);
+    let max_pressure = capacity.compute_max_target_pressure(source, demand);
+    let target = (unit.find_standby())
+        .filter(|node| is_in_origin(*node) && capacity.compute_pressure(*node, demand) <= max_pressure)
+        .or_else(|| {
+            capacity.choose_searcher(&unit.replicas, (demand, Some(max_pressure)), Some(origin), is_in_origin)
+        });
+    let Some(target) = target else { return false };
+    unit.set_state(source, Draining);
+    unit.start_loading(target);
     true
 }
