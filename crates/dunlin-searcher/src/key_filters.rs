@@ -1,11 +1,12 @@
-//! Builds the key filters of small segments on the nodes that cache them, for the root of searches of many indexes.
+//! Builds the key filters of small segments on the nodes that cache them, for the node that has the views of an index set.
 //!
-//! Invariants: a root has one round of builds in progress, with one request for each node at a time. No search waits for
+//! Invariants: a node has one round of builds in progress, with one request for each node at a time. No search waits for
 //! them, and they run at the priority of heavy searches.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use dunlin_cluster::{Member, UnitKey};
 use dunlin_core::{Result, TimeRange};
 use dunlin_protocol::{IndexMetadata, declare_rpc};
 use dunlin_query::SearchRequest;
@@ -83,49 +84,86 @@ impl SearcherNode {
         self.isolation.run_heavy_search(&shared_ticket, Box::pin(build_filters)).await
     }
 
-    /// Starts to build the filters of the segments of `snapshot` from `min_start_time` on, unless builds are in progress.
+    /// Starts to build the filters of the segments of `snapshot` from `min_start_time` on, on the replicas of their units.
     pub(crate) fn start_filter_builds(
         &self,
         ticket: &Ticket,
-        indexes: &[Arc<IndexMetadata>],
+        (root_unit, indexes): (Option<UnitKey>, &[Arc<IndexMetadata>]),
         snapshot: &Snapshot,
         request: &SearchRequest,
         min_start_time: dunlin_core::Timestamp,
     ) {
-        let permit = self.filter_builds.clone().try_acquire_owned().ok();
-        let Some(permit) = permit.filter(|_| !snapshot.parts.is_empty() && self.views.accepts_key_filters())
+        self.start_filter_round(ticket, snapshot, || {
+            let mut placement = self.create_placement(root_unit, indexes, TimeRange::ALL);
+            placement.add_snapshot(snapshot, request, |_| false);
+            placement.tasks.retain(|task| task.entry.summary.time_range.start >= min_start_time);
+            let (local_tasks, mut groups) = self.group_tasks(&placement, None, false);
+            // The other units of a small set are large indexes, which each search calls whatever its filters.
+            groups.retain(|_| indexes.len() >= self.config.min_set_index_count);
+            let mut tasks_by_node = std::collections::BTreeMap::new();
+            let remote_tasks =
+                groups.into_iter().map(|group| (group.candidates[0].clone(), group.task_indexes));
+            for (member, task_indexes) in remote_tasks.chain([(self.local_member.clone(), local_tasks)]) {
+                let (_, tasks) = tasks_by_node.entry(member.id).or_insert_with(|| (member, Vec::new()));
+                tasks.extend(task_indexes.into_iter().map(|index| placement.tasks[index].clone()));
+            }
+            tasks_by_node.into_values().collect()
+        });
+    }
+
+    /// Starts to build the filters of `unfiltered`, unless builds are in progress. `assign_tasks` gives each builder its segments.
+    pub(crate) fn start_filter_round(
+        &self,
+        ticket: &Ticket,
+        unfiltered: &Snapshot,
+        assign_tasks: impl FnOnce() -> Vec<(Arc<Member>, Vec<SegmentTask>)>,
+    ) {
+        if unfiltered.parts.is_empty() || !self.views.accepts_key_filters() {
+            return;
+        }
+        let (Ok(permit), Some(node)) =
+            (self.filter_builds.clone().try_acquire_owned(), self.weak_self.upgrade())
         else {
             return;
         };
-        let mut placement = self.create_placement(None, indexes, TimeRange::ALL);
-        placement.add_snapshot(snapshot, request, |_| false);
-        placement.tasks.retain(|task| task.entry.summary.time_range.start >= min_start_time);
-        let (local_tasks, groups) = self.group_tasks(&placement, None, false);
-        let mut tasks_by_node = std::collections::BTreeMap::new();
-        let remote_tasks = groups.into_iter().map(|group| (group.candidates[0].clone(), group.task_indexes));
-        for (member, task_indexes) in remote_tasks.chain([(self.local_member.clone(), local_tasks)]) {
-            let (_, tasks) = tasks_by_node.entry(member.id).or_insert_with(|| (member, Vec::new()));
-            tasks.extend(task_indexes.into_iter().map(|index| placement.tasks[index].clone()));
-        }
-        let deadline = self.environment.get_monotonic_time() + REQUEST_TIMEOUT;
+        let (assignments, deadline) =
+            (assign_tasks(), self.environment.get_monotonic_time() + REQUEST_TIMEOUT);
         let header = RequestHeader { class: SearchClass::Heavy, ..self.create_header(ticket, deadline) };
-        let (client, views) = (self.peers.membership.get_rpc_client().clone(), self.views.clone());
         self.environment.spawn_task(async move {
-            let (client, views, header) = (&client, &views, &header);
-            let builds = tasks_by_node.into_values().map(|(member, tasks)| async move {
-                for tasks in tasks.chunks(BATCH_SEGMENT_COUNT).take_while(|_| views.accepts_key_filters()) {
+            let (node, header) = (&node, &header);
+            let builds = assignments.into_iter().map(|(member, tasks)| async move {
+                for tasks in
+                    tasks.chunks(BATCH_SEGMENT_COUNT).take_while(|_| node.views.accepts_key_filters())
+                {
                     let request = KeyFilterRequest { header: header.clone(), tasks: tasks.to_vec() };
-                    let reply = client.call(&member.rpc_address, &request, REQUEST_TIMEOUT).await;
-                    let Ok(Reply { body: Ok(filters), .. }) = reply else { return };
+                    let Some(filters) = node.clone().request_key_filters(&member, request).await else {
+                        return;
+                    };
                     for (task, filter) in tasks.iter().zip(filters) {
                         filter
                             .into_iter()
-                            .for_each(|filter| views.insert_key_filter(task.entry.summary.id, filter));
+                            .for_each(|filter| node.views.insert_key_filter(task.entry.summary.id, filter));
                     }
                 }
             });
             join_all(builds).await;
             drop(permit);
         });
+    }
+
+    async fn request_key_filters(
+        self: Arc<Self>,
+        member: &Member,
+        request: KeyFilterRequest,
+    ) -> Option<Vec<Option<KeyFilter>>> {
+        if self.peers.is_local(member) {
+            let environment = self.environment.clone();
+            return environment
+                .run_with_timeout(REQUEST_TIMEOUT, self.serve_key_filter_request(request))
+                .await?
+                .ok();
+        }
+        let client = self.peers.membership.get_rpc_client();
+        client.call(&member.rpc_address, &request, REQUEST_TIMEOUT).await.ok()?.body.ok()
     }
 }

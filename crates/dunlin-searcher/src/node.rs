@@ -1,12 +1,12 @@
 //! The state that all requests on a searcher share. Each kind of request adds its methods in its own module.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
 
 use dunlin_cache::BoundedCache;
 use dunlin_catalog::CatalogClient;
 use dunlin_cluster::Member;
-use dunlin_core::{Environment, IndexUuid, Result, SegmentId, SequenceNumber};
+use dunlin_core::{Environment, IndexUuid, Result, SegmentId, SequenceNumber, ShardId};
 use dunlin_protocol::Rpc;
 use dunlin_query::PartialResult;
 use dunlin_scheduler::{Isolation, Scheduler};
@@ -25,6 +25,7 @@ use crate::pinned::{EndCause, PointsInTime};
 use crate::priorities::SearchCosts;
 use crate::reading::SegmentReads;
 use crate::running::SearchTasks;
+use crate::shard_kinds::SetFirstValues;
 
 /// A segment, the sequence number of its last delete, and the plan's key for it. For a whole leaf request, the first
 /// segment and a hash of the keys of all.
@@ -32,6 +33,8 @@ pub(crate) type ResultKey = (SegmentId, SequenceNumber, u128);
 pub(crate) type ResultCache = BoundedCache<ResultKey, Arc<PartialResult>>;
 
 pub(crate) struct SearcherNode {
+    /// For tasks that outlive a request.
+    pub weak_self: Weak<Self>,
     pub environment: Environment,
     pub config: SearcherConfig,
     pub peers: Arc<Peers>,
@@ -56,7 +59,9 @@ pub(crate) struct SearcherNode {
     pub background_loads: Arc<Semaphore>,
     /// By index and tenant, so that one tenant's overload makes no other wait.
     pub fan_outs: BoundedCache<(IndexUuid, u64), Arc<FanOut>>,
-    /// Its one permit is held while this root has key filters built.
+    /// By shard and a hash of a set's indexes on it.
+    pub set_first_values: BoundedCache<(ShardId, u64), Arc<SetFirstValues>>,
+    /// Its one permit is held while this node has key filters built.
     pub filter_builds: Arc<Semaphore>,
     /// Bounds the concurrent builds of the indexes of runs.
     pub run_builds: Arc<Semaphore>,

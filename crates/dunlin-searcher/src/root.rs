@@ -5,6 +5,7 @@
 //! caller that allows partial results.
 
 mod admission;
+pub(crate) mod by_partition;
 mod by_set;
 mod by_shard;
 mod nested_terms;
@@ -100,6 +101,12 @@ struct Attempt {
 fn create_incomplete_error(error: Error) -> Error {
     let kind = if error.kind.is_transient() { ErrorKind::Unavailable } else { error.kind };
     Error::new(kind, format!("the search is incomplete: {error}"))
+}
+
+/// For a search that got no view of `index` on `shard`. A new view would not help, so it causes no restart.
+fn create_view_error(index: &IndexMetadata, shard: ShardId, error: &Error) -> Error {
+    let kind = if error.kind == ErrorKind::SegmentUnavailable { ErrorKind::Unavailable } else { error.kind };
+    Error::new(kind, format!("shard {shard} of index [{}]: {error}", index.name))
 }
 
 impl SearcherNode {
@@ -219,10 +226,7 @@ impl RootSearch<'_> {
         let environment = &self.node.environment;
         let mut restart_count = 0;
         // The last restarts need committed views, which sets do not have.
-        while self.indexes.len() >= self.node.config.min_set_index_count
-            && !self.request.scans_rows
-            && restart_count < COMMITTED_RESTART_COUNT
-        {
+        while restart_count < COMMITTED_RESTART_COUNT && self.checks_views_as_set() {
             match Box::pin(self.search_by_set(restart_count)).await {
                 Err(error) if error.kind == ErrorKind::SegmentUnavailable => {
                     self.wait_for_restart(&mut restart_count).await
@@ -304,14 +308,8 @@ impl RootSearch<'_> {
         let mut view_failures = BTreeMap::new();
         for part in &snapshot.parts {
             let Some(error) = &part.failure else { continue };
-            let name = &self.indexes[part.index as usize].name;
             if !self.options.allow_partial_results || !is_segment_failure(error) {
-                let kind = if error.kind == ErrorKind::SegmentUnavailable {
-                    ErrorKind::Unavailable
-                } else {
-                    error.kind
-                };
-                return Err(Error::new(kind, format!("shard {} of index [{name}]: {error}", part.shard)));
+                return Err(create_view_error(&self.indexes[part.index as usize], part.shard, error));
             }
             view_failures.insert((part.index, part.shard), error.clone());
         }

@@ -118,8 +118,19 @@ fn has_top_hits(aggregations: &[Aggregation]) -> bool {
     aggregations.iter().any(|aggregation| aggregation.kind.has_hits() || has_top_hits(&aggregation.children))
 }
 
-/// Whether a replica of each shard may take its own view. Searches with several passes need the same views for all of
-/// them. Older segments are spread over all searchers, each of which would get one request per shard.
+/// Whether other searchers may take the views for `request`. A search with several passes needs the same ones for all.
+pub(crate) fn is_single_pass(request: &SearchRequest) -> bool {
+    request.kind == RequestKind::Search
+        && !(request.needs_term_listing()
+            || request.scans_rows
+            || request.needs_statistics()
+            || request.needs_survey()
+            || starts_breadth_first(request)
+            || has_top_hits(&request.aggregations))
+}
+
+/// Whether a replica of each shard may take its own view. Older segments are spread over all searchers, each of which
+/// would get one request per shard.
 pub(crate) fn can_search_by_shard(
     indexes: &[Arc<IndexMetadata>],
     request: &SearchRequest,
@@ -127,13 +138,7 @@ pub(crate) fn can_search_by_shard(
     is_recent: bool,
 ) -> bool {
     matches!(indexes, [index] if index.shards.len() > 1)
-        && !request.needs_term_listing()
         && is_recent
-        && request.kind == RequestKind::Search
-        && !(options.wait_for_writes
-            || request.scans_rows
-            || request.needs_statistics()
-            || request.needs_survey()
-            || starts_breadth_first(request)
-            || has_top_hits(&request.aggregations))
+        && !options.wait_for_writes
+        && is_single_pass(request)
 }

@@ -26,6 +26,7 @@ use crate::pinned::PointsInTime;
 use crate::priorities::SearchCosts;
 use crate::reading::SegmentReads;
 use crate::replicas::LocalReplicas;
+use crate::root::by_partition::PartitionSearchRequest;
 use crate::running::SearchTasks;
 use crate::tasks::TasksRequest;
 use crate::warming::{HomeSegmentsRequest, WarmRequest};
@@ -78,6 +79,9 @@ impl SearcherNode {
         });
         self.register_handler(server, |node, request: crate::key_filters::KeyFilterRequest| {
             node.serve_key_filter_request(request)
+        });
+        self.register_handler(server, |node, request: PartitionSearchRequest| async move {
+            node.serve_partition_search(request).await
         });
         self.register_handler(server, |node, request: FetchRequest| async move {
             node.serve_fetch_request(request).await
@@ -226,7 +230,8 @@ impl Searcher {
         let peers = Peers::new(environment, membership, &config);
         let loader = ChunkLoader::new(peers.clone(), store, cache);
         let cell_cache_bytes = config.result_cache_bytes / 4;
-        let node = Arc::new(SearcherNode {
+        let node = Arc::new_cyclic(|weak_self| SearcherNode {
+            weak_self: weak_self.clone(),
             environment: environment.clone(),
             local_member,
             scheduler: Scheduler::new(environment.clone(), &config.scheduler),
@@ -254,6 +259,7 @@ impl Searcher {
             miss_counts: create_cache(1 << 20, |_| 0),
             background_loads: Arc::new(tokio::sync::Semaphore::new(16)),
             fan_outs: create_cache(1 << 20, |_| 128),
+            set_first_values: create_cache(config.view_cache_bytes, |values| values.estimate_memory_bytes()),
             filter_builds: Arc::new(tokio::sync::Semaphore::new(1)),
             run_builds: Arc::new(tokio::sync::Semaphore::new(environment.get_core_count().div_ceil(2))),
             load_meter: LoadMeter::default(),

@@ -1,4 +1,4 @@
-//! The stored kinds that a root knows of an index whose views it does not take.
+//! The stored kinds that a root knows of indexes whose views it does not take.
 //!
 //! Invariant: they are only a guess. Each shard's response says whether its view had others, and the search then binds again.
 
@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use dunlin_core::ShardId;
 use dunlin_schema::{FieldKinds, FirstValues};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
 /// Unlike the version of the kinds, this also covers the arrival times, which decide between shards.
@@ -42,5 +43,26 @@ impl ShardKinds {
             merged: FirstValues::merge_shards(shards.iter().map(|(shard, (_, values))| (*shard, values))),
             shards,
         }
+    }
+}
+
+/// The first values of a set's indexes on one shard, in the order of the set. On a root they are only a guess.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SetFirstValues {
+    /// Of `values` and the UUIDs of their indexes.
+    pub hash: u64,
+    pub values: Vec<FirstValues>,
+}
+
+impl SetFirstValues {
+    pub(crate) fn estimate_memory_bytes(&self) -> usize {
+        // Equal tables of kinds are one allocation.
+        let estimate_bytes = |values: &FirstValues| {
+            let kinds = values.get_kinds();
+            size_of::<FirstValues>()
+                + values.estimate_unshared_bytes()
+                + kinds.estimate_memory_bytes() / Arc::strong_count(kinds)
+        };
+        self.values.iter().map(estimate_bytes).sum()
     }
 }

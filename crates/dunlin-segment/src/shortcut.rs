@@ -52,6 +52,7 @@ define_shortcuts! {
     IndexSet,
     KeyFilter,
     SearchByShard,
+    SearchByPartition,
     TermsPasses,
     TermListing,
     Offloading,

@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use self::index_set::SetCache;
-pub use self::index_set::{IndexSet, SetCheck, SetSelection};
+pub use self::index_set::{IndexSet, SetCheck, SetSelection, merge_set_kinds};
 use crate::checks::CheckClass;
 use crate::first_loads::FirstLoads;
 use crate::leases::{LeaseTable, ReadLease, ViewKey};

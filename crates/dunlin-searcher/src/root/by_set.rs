@@ -7,9 +7,9 @@
 use std::sync::Arc;
 
 use dunlin_core::{ErrorKind, Result, TimeRange};
-use dunlin_protocol::KeyCondition;
+use dunlin_protocol::{IndexMetadata, KeyCondition};
 use dunlin_query::{BoundRequest, SearchPlan};
-use dunlin_scheduler::Phase;
+use dunlin_scheduler::{Phase, Ticket};
 use dunlin_schema::FieldKinds;
 use dunlin_segment::Shortcut;
 use dunlin_views::{Resolved, SetCheck, SetSelection};
@@ -19,56 +19,104 @@ use crate::SearchResponse;
 use crate::config::RECENT_SPAN;
 use crate::leaf::create_step_options;
 
+/// A look-up in fewer indexes causes few builds, and usually has read leases.
+const MIN_LOOKUP_SET_INDEX_COUNT: usize = 4;
+
+/// What the plans of a set's indexes require of every matching row.
+pub(super) struct SetConditions {
+    /// Of `plan_conditions`.
+    pub union: KeyCondition,
+    plan_conditions: Vec<KeyCondition>,
+    /// For each index, a position in `plan_conditions`. Empty if all have the first.
+    plan_numbers: Vec<u32>,
+    /// Whether id directories can rule out segments of some index.
+    has_directory_condition: bool,
+    /// Whether stored filters rule out most row groups of some index.
+    pub is_identifier_lookup: bool,
+}
+
+impl SetConditions {
+    pub(super) fn from_condition(condition: KeyCondition) -> Self {
+        Self {
+            union: condition.clone(),
+            plan_conditions: vec![condition],
+            plan_numbers: Vec::new(),
+            has_directory_condition: false,
+            is_identifier_lookup: false,
+        }
+    }
+
+    pub(super) fn derive_conditions(
+        ticket: &Ticket,
+        indexes: &[Arc<IndexMetadata>],
+        BoundRequest { request, kinds }: &BoundRequest,
+    ) -> Result<Self> {
+        let mut conditions = Self::from_condition(KeyCondition::accept_all());
+        if request.needs_statistics() || request.reads_all_times() {
+            return Ok(conditions);
+        }
+        (conditions.plan_conditions, conditions.plan_numbers) = (Vec::new(), vec![0; indexes.len()]);
+        ticket.limits.run_step(create_step_options(ticket, false), || {
+            for (number, (request, schema, positions)) in (0..).zip(request.group_indexes(indexes, kinds)) {
+                let plan = SearchPlan::compile_within(&request, schema, Some(&ticket.limits))?;
+                conditions.has_directory_condition |= plan.derive_directory_condition().is_some();
+                conditions.is_identifier_lookup |= plan.is_identifier_lookup();
+                positions.into_iter().for_each(|position| conditions.plan_numbers[position] = number);
+                conditions.plan_conditions.push(plan.derive_key_condition());
+            }
+            Ok(())
+        })?;
+        conditions.union = KeyCondition::create_union(conditions.plan_conditions.iter().cloned());
+        Ok(conditions)
+    }
+
+    pub(super) fn get_condition(&self, index: u32) -> &KeyCondition {
+        &self.plan_conditions[self.plan_numbers.get(index as usize).map_or(0, |number| *number as usize)]
+    }
+}
+
 /// The stored kinds of a set, and what follows from them.
 struct SetBinding {
     stored_kinds: Vec<Arc<FieldKinds>>,
     /// An error counts only if the kinds turn out to be current.
     bound: Result<BoundRequest>,
-    /// The union of `plan_conditions`.
-    condition: KeyCondition,
-    plan_conditions: Vec<KeyCondition>,
-    /// For each index, a position in `plan_conditions`.
-    plan_numbers: Vec<u32>,
-    /// Whether id directories can rule out segments of some index.
-    has_directory_condition: bool,
+    conditions: SetConditions,
 }
 
 impl RootSearch<'_> {
+    /// An ordinary check makes the owner build every index's buffered rows, of which a look-up needs almost none. Sets have no
+    /// read leases and no cached fallback, so other searches use them only for many indexes.
+    pub(super) fn checks_views_as_set(&self) -> bool {
+        let RootSearch { node, ticket, indexes, request, options, .. } = *self;
+        // The stored kinds are not known yet. A wrong guess costs only time.
+        let is_lookup = || {
+            let compile =
+                || SearchPlan::compile_within(request, (&*indexes[0].mapping).into(), Some(&ticket.limits));
+            ticket
+                .limits
+                .run_step(create_step_options(ticket, false), compile)
+                .is_ok_and(|plan| plan.is_identifier_lookup())
+        };
+        let needs_only_hits = request.size > 0 && request.aggregations.is_empty();
+        !request.scans_rows
+            && (indexes.len() >= node.config.min_set_index_count
+                || indexes.len() >= MIN_LOOKUP_SET_INDEX_COUNT
+                    && needs_only_hits
+                    && !options.allow_partial_results
+                    && !request.needs_statistics()
+                    && is_lookup())
+    }
+
     fn bind_set(&self, stored_kinds: Vec<Arc<FieldKinds>>) -> Result<SetBinding> {
         let bound = self.bind_request(&stored_kinds);
-        let (mut has_directory_condition, mut plan_numbers) = (false, vec![0; self.indexes.len()]);
-        let derive_conditions = |BoundRequest { request, kinds }: &BoundRequest| {
-            if request.needs_statistics() || request.reads_all_times() {
-                return Ok(vec![KeyCondition::accept_all()]);
-            }
-            let (limits, groups) =
-                (&self.ticket.limits, (0..).zip(request.group_indexes(self.indexes, kinds)));
-            let conditions = groups.map(|(number, (request, schema, positions))| {
-                let plan = SearchPlan::compile_within(&request, schema, Some(limits))?;
-                has_directory_condition |= plan.derive_directory_condition().is_some();
-                positions.into_iter().for_each(|position| plan_numbers[position] = number);
-                Ok(plan.derive_key_condition())
-            });
-            limits.run_step(create_step_options(self.ticket, false), || conditions.collect())
-        };
-        let plan_conditions = match bound.as_ref().map_err(Clone::clone).and_then(derive_conditions) {
+        let derive_conditions = |bound| SetConditions::derive_conditions(self.ticket, self.indexes, bound);
+        let conditions = match bound.as_ref().map_err(Clone::clone).and_then(derive_conditions) {
             Ok(conditions) => conditions,
             Err(error) if error.kind == ErrorKind::Preempted => return Err(error),
             // The search reports the error if it recurs.
-            Err(_) => {
-                plan_numbers.fill(0);
-                vec![KeyCondition::accept_all()]
-            }
+            Err(_) => SetConditions::from_condition(KeyCondition::accept_all()),
         };
-        let condition = KeyCondition::create_union(plan_conditions.iter().cloned());
-        Ok(SetBinding {
-            stored_kinds,
-            bound,
-            condition,
-            plan_conditions,
-            plan_numbers,
-            has_directory_condition,
-        })
+        Ok(SetBinding { stored_kinds, bound, conditions })
     }
 
     /// Fails with `SegmentUnavailable` rather than leave out a segment that a new view would replace.
@@ -77,10 +125,15 @@ impl RootSearch<'_> {
         let mut start_time =
             if self.request.reads_all_times() { TimeRange::ALL } else { self.time_range }.start;
         node.metrics.index_sets.inc_by(u64::from(restart_count == 0));
+        if self.can_search_by_partition()
+            && let Some(searched) = Box::pin(self.search_by_partition()).await?
+        {
+            return Ok(searched);
+        }
         Shortcut::IndexSet.record_use();
-        let mut set = node.views.open_index_set(indexes, start_time);
+        let mut set = node.views.open_index_set(indexes, |_| true, start_time);
         let mut binding = self.bind_set(set.merge_field_kinds())?;
-        let mut condition = binding.condition.clone();
+        let mut condition = binding.conditions.union.clone();
         for check_count in 1.. {
             let check = SetCheck {
                 tenant: ticket.get_tenant(),
@@ -97,22 +150,27 @@ impl RootSearch<'_> {
             let search = self.with_binding(binding.bound.as_ref().map_err(Clone::clone)?);
             if search.time_range.start < start_time {
                 start_time = TimeRange::ALL.start;
-                set = node.views.open_index_set(indexes, start_time);
+                set = node.views.open_index_set(indexes, |_| true, start_time);
                 binding = self.bind_set(set.merge_field_kinds())?;
-            } else if condition.covers_condition(&binding.condition) {
+            } else if condition.covers_condition(&binding.conditions.union) {
                 let time_range =
                     if search.request.reads_all_times() { TimeRange::ALL } else { search.time_range };
-                let get_condition =
-                    |index: u32| &binding.plan_conditions[binding.plan_numbers[index as usize] as usize];
                 let SetSelection { snapshot, unfiltered, pair_count } =
-                    set.select_segments(get_condition, time_range);
+                    set.select_segments(|index| binding.conditions.get_condition(index), time_range);
                 let may_restart = restart_count < MAX_STALE_RESTART_COUNT
                     || snapshot.parts.iter().all(|part| part.stale_age.is_none());
                 // Filters of older segments would load all that the id directories spare a look-up of old lines.
                 let old_row_end = node.environment.get_wall_time().saturating_sub(RECENT_SPAN);
-                let uses_directories = binding.has_directory_condition && time_range.start < old_row_end;
+                let uses_directories =
+                    binding.conditions.has_directory_condition && time_range.start < old_row_end;
                 let min_start_time = if uses_directories { old_row_end } else { TimeRange::ALL.start };
-                node.start_filter_builds(ticket, indexes, &unfiltered, search.request, min_start_time);
+                node.start_filter_builds(
+                    ticket,
+                    (self.unit, indexes),
+                    &unfiltered,
+                    search.request,
+                    min_start_time,
+                );
                 let (response, call_count) =
                     search.search_snapshot(&snapshot, &binding.stored_kinds, may_restart).await?;
                 return Ok(Resolved::Current((
@@ -120,7 +178,8 @@ impl RootSearch<'_> {
                     call_count,
                 )));
             }
-            condition = if check_count < 3 { binding.condition.clone() } else { KeyCondition::accept_all() };
+            condition =
+                if check_count < 3 { binding.conditions.union.clone() } else { KeyCondition::accept_all() };
         }
         unreachable!("a check that accepts all rows covers every condition")
     }

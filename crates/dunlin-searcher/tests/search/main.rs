@@ -6,6 +6,7 @@ mod cold_reads;
 mod consistency;
 mod faults;
 mod hedging;
+mod index_sets;
 mod offloading;
 mod owner;
 mod owner_fetches;

@@ -84,6 +84,23 @@ impl MockShard {
 }
 
 impl OwnerState {
+    fn create_set_view(&mut self, request: &ShardSetRequest) -> Result<ShardSetView> {
+        let ShardSetRequest { shard, minimum_sequence, start_time, indexes, known_versions } =
+            request.clone();
+        let create_request = |(position, index): (usize, &IndexUuid)| {
+            let known_version = known_versions
+                .as_ref()
+                .map(|(epoch, numbers)| ViewVersion { epoch: *epoch, number: numbers[position] });
+            IndexViewRequest { index: *index, start_time, known_version }
+        };
+        let (indexes, requirement) =
+            (indexes.iter().enumerate().map(create_request).collect(), ViewRequirement::Recent);
+        let view =
+            self.create_shard_view(&ShardViewRequest { shard, minimum_sequence, requirement, indexes })?;
+        let changes = (0..).zip(view.indexes).collect();
+        Ok(ShardSetView { epoch: Epoch(1), sequence: view.sequence, changes, stale_age: None })
+    }
+
     fn create_shard_view(&mut self, request: &ShardViewRequest) -> Result<ShardView> {
         let shard = self.shards.entry(request.shard).or_default();
         if shard.is_unavailable || shard.sequence < request.minimum_sequence {
@@ -120,6 +137,12 @@ pub fn register_owner(environment: &Environment, server: &RpcServer, shared_stat
             futures::future::OptionFuture::from(delay).await;
             Ok(dunlin_protocol::ViewResponse { views, request_interval })
         }
+    });
+    let state = shared_state.clone();
+    server.register_handler(move |request: SetViewRequest| {
+        let mut state = state.lock();
+        let views: Vec<_> = request.shards.iter().map(|shard| state.create_set_view(shard)).collect();
+        std::future::ready(Ok(views))
     });
     let state = shared_state.clone();
     server.register_handler(move |request: ReadLeaseRequest| {

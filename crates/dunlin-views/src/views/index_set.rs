@@ -163,15 +163,18 @@ pub struct SetSelection {
 }
 
 impl ViewCache {
-    /// The result has the cached views, which must be checked before they are searched.
+    /// The result has the cached views of the shards for which `includes_shard`. They must be checked before they are searched.
     pub fn open_index_set<'a>(
         self: &'a Arc<Self>,
         indexes: &'a [Arc<IndexMetadata>],
+        includes_shard: impl Fn(ShardId) -> bool,
         start_time: Timestamp,
     ) -> IndexSet<'a> {
         let mut lists = Vec::<(Vec<u32>, Vec<IndexUuid>)>::new();
         for (position, index) in (0..).zip(indexes) {
-            for number in index.shards.iter().map(|shard| usize::from(shard.0)) {
+            for number in
+                index.shards.iter().filter(|shard| includes_shard(**shard)).map(|shard| usize::from(shard.0))
+            {
                 if lists.len() <= number {
                     lists.resize_with(number + 1, Default::default);
                 }
@@ -411,22 +414,41 @@ impl ViewCache {
     }
 }
 
+/// The stored kinds of each of `indexes`, over all its shards. Each of `parts` has the position of its index.
+pub fn merge_set_kinds<'a>(
+    indexes: &[Arc<IndexMetadata>],
+    parts: impl Iterator<Item = (u32, ShardId, &'a FirstValues)>,
+) -> Vec<Arc<FieldKinds>> {
+    let (mut kinds, mut divided_parts) = (vec![None; indexes.len()], BTreeMap::<u32, Vec<_>>::new());
+    for (position, shard, first_values) in parts {
+        match indexes[position as usize].shards.len() {
+            1 => kinds[position as usize] = Some(first_values.get_kinds().clone()),
+            _ => divided_parts.entry(position).or_default().push((shard, first_values)),
+        }
+    }
+    for (position, parts) in divided_parts {
+        kinds[position as usize] = Some(FirstValues::merge_shards(parts));
+    }
+    kinds.into_iter().map(|kinds| kinds.unwrap_or_else(FieldKinds::get_empty)).collect()
+}
+
 impl IndexSet<'_> {
     /// The stored kinds of each index, over all its shards. Before a check they are only a guess.
     pub fn merge_field_kinds(&self) -> Vec<Arc<FieldKinds>> {
-        let (mut kinds, mut divided_parts) = (vec![None; self.indexes.len()], BTreeMap::<u32, Vec<_>>::new());
-        for shard in &self.shards {
-            for (position, part) in shard.list_parts() {
-                match self.indexes[position as usize].shards.len() {
-                    1 => kinds[position as usize] = Some(part.first_values.get_kinds().clone()),
-                    _ => divided_parts.entry(position).or_default().push((shard.key.0, &part.first_values)),
-                }
-            }
-        }
-        for (position, parts) in divided_parts {
-            kinds[position as usize] = Some(FirstValues::merge_shards(parts));
-        }
-        kinds.into_iter().map(|kinds| kinds.unwrap_or_else(FieldKinds::get_empty)).collect()
+        let parts = self.shards.iter().flat_map(|shard| {
+            shard.list_parts().map(|(position, part)| (position, shard.key.0, &part.first_values))
+        });
+        merge_set_kinds(self.indexes, parts)
+    }
+
+    /// For each shard that has a view, the first values of its indexes in the order of the set.
+    pub fn list_first_values(
+        &self,
+    ) -> impl Iterator<Item = (ShardId, impl Iterator<Item = (IndexUuid, &FirstValues)> + Clone)> {
+        self.shards.iter().filter_map(|shard| {
+            let values = shard.view.as_ref()?.parts.iter().map(|part| &part.first_values);
+            Some((shard.key.0, shard.indexes.iter().copied().zip(values)))
+        })
     }
 
     /// Checks every shard with its owner. Returns whether [`Self::merge_field_kinds`] may have changed.
