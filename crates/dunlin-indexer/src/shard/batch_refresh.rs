@@ -17,7 +17,7 @@ const MAX_BATCHED_INDEX_BYTES: usize = 32 << 10;
 /// A batch takes a few milliseconds.
 const BATCH_INDEX_COUNT: usize = 64;
 /// A request refreshes up to this many indexes one by one, which for small buffers needs no pool thread.
-const MAX_UNBATCHED_INDEX_COUNT: usize = 16;
+pub(super) const MAX_UNBATCHED_INDEX_COUNT: usize = 16;
 
 impl Shard {
     /// Brings every other index up to the visible sequence number.

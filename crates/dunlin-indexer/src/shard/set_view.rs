@@ -3,7 +3,7 @@
 //!
 //! Invariants: an index is served without a refresh only if its visible buffered writes delete nothing, change no first
 //! value, and have no row that satisfies the condition. Computing keys and building segments run on the CPU pool, in the
-//! tenant's share.
+//! tenant's share, unless the work is as small as that which an ordinary view does itself.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use dunlin_segment::{inspect_first_values, remove_repeated_hashes};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Shard;
+use super::batch_refresh::MAX_UNBATCHED_INDEX_COUNT;
 use super::refresh::{PREBUILD_BYTES, Urgency};
 use crate::node::create_not_owner_error;
 use crate::state::index::BufferedWrites;
@@ -24,6 +25,8 @@ use crate::state::views::sets::{KeyUpdate, PendingWork};
 
 /// The indexes of one pool job, which takes a few milliseconds.
 const BATCH_INDEX_COUNT: usize = 128;
+/// A check computes the keys of up to this much itself, in about 0.1 ms, instead of queueing for the pool.
+const MAX_INLINE_KEY_BYTES: usize = 64 << 10;
 /// Each such segment costs about 100 µs to build, commit and merge, so set checks add at most 40% of a core's work.
 const BUILD_INTERVAL_PER_CORE: Duration = Duration::from_micros(250);
 const BUILD_BURST: Duration = Duration::from_secs(4);
@@ -32,7 +35,14 @@ const MAX_OVERTAKEN_COUNT: u32 = 3;
 /// A check that has held the lock for this long, as when a refresh waits for the store, lets the next one have it.
 const MAX_LOCK_DURATION: Duration = Duration::from_millis(1_500);
 
-/// Lets a node work for one shard's set check at a time. A view needs all its keys and builds done between two advances,
+/// Keeps the concurrent checks of one shard from repeating each other's pool jobs.
+#[derive(Default)]
+pub(super) struct SetLocks {
+    keys: tokio::sync::Mutex<()>,
+    builds: tokio::sync::Mutex<()>,
+}
+
+/// Lets a node work for one set check of over `BATCH_INDEX_COUNT` pending indexes at a time. A view needs all its keys and builds done between two advances,
 /// which concurrent checks would make each other miss.
 #[derive(Default)]
 pub(crate) struct SetBuildPacer {
@@ -49,6 +59,10 @@ struct KeyJob {
 }
 
 impl KeyJob {
+    fn count_bytes(&self) -> usize {
+        self.records.iter().map(|record| record.byte_count).sum()
+    }
+
     fn compute_keys(self) -> Result<KeyUpdate> {
         let Self { mut update, records, first_values, mapping } = self;
         let Some(keys) = &mut update.keys else { return Ok(update) };
@@ -102,11 +116,15 @@ impl Shard {
         request: &SetViewRequest,
         check: &ShardSetRequest,
     ) -> Result<ShardSetView> {
-        if let Ok(view) = self.try_set_view(request, check)? {
-            return Ok(view);
-        }
+        let pending_count = match self.try_set_view(request, check)? {
+            Ok(view) => return Ok(view),
+            Err(work) => work.unknown_indexes.len() + work.stale_indexes.len(),
+        };
         let (environment, built_count) = (&self.node.environment, AtomicU32::new(0));
         let mut view = pin!(self.complete_set_view(request, check, &built_count));
+        if pending_count <= BATCH_INDEX_COUNT {
+            return view.await;
+        }
         let mut budget_time = self.node.set_builds.budget_time.lock().await;
         environment.sleep_until(*budget_time - BUILD_BURST).await;
         let result = environment.run_with_timeout(MAX_LOCK_DURATION, &mut view).await;
@@ -137,14 +155,30 @@ impl Shard {
         check: &ShardSetRequest,
         built_count: &AtomicU32,
     ) -> Result<ShardSetView> {
-        let mut refresh_count = 0;
+        let (environment, locks) = (&self.node.environment, &self.set_locks);
+        // After a wait for a lock, the work is listed again. The timeout covers a holder that waits for the store.
+        let (mut refresh_count, mut key_guard, mut build_guard) = (0, None, None);
         loop {
             let PendingWork { unknown_indexes, stale_indexes } = match self.try_set_view(request, check)? {
                 Ok(view) => return Ok(view),
                 Err(work) => work,
             };
             if !unknown_indexes.is_empty() {
-                self.compute_buffer_keys(&unknown_indexes, request.tenant).await?;
+                if self.compute_keys_inline(&unknown_indexes)? {
+                    tokio::task::yield_now().await;
+                } else if key_guard.is_none() {
+                    key_guard =
+                        Some(environment.run_with_timeout(MAX_LOCK_DURATION, locks.keys.lock()).await);
+                } else {
+                    self.compute_buffer_keys(&unknown_indexes, request.tenant).await?;
+                }
+                continue;
+            }
+            key_guard = None;
+            let is_batched = stale_indexes.len() > MAX_UNBATCHED_INDEX_COUNT;
+            if is_batched && build_guard.is_none() {
+                build_guard =
+                    Some(environment.run_with_timeout(MAX_LOCK_DURATION, locks.builds.lock()).await);
                 continue;
             }
             refresh_count += 1;
@@ -153,8 +187,24 @@ impl Shard {
             }
             built_count.fetch_add(stale_indexes.len() as u32, Ordering::Relaxed);
             self.seed_for_view(&stale_indexes).await?;
-            self.refresh_in_batches(stale_indexes, Urgency::Advance, Some(request.tenant)).await?;
+            match is_batched {
+                true => {
+                    self.refresh_in_batches(stale_indexes, Urgency::Advance, Some(request.tenant)).await?
+                }
+                false => self.refresh_for_request(stale_indexes).await?,
+            }
         }
+    }
+
+    /// Returns false, and computes nothing, if `uuids` have too many rows without keys.
+    fn compute_keys_inline(&self, uuids: &[IndexUuid]) -> Result<bool> {
+        let jobs = (uuids.len() <= MAX_UNBATCHED_INDEX_COUNT).then(|| self.create_key_jobs(uuids));
+        let is_small =
+            |jobs: &Vec<KeyJob>| jobs.iter().map(KeyJob::count_bytes).sum::<usize>() <= MAX_INLINE_KEY_BYTES;
+        let Some(jobs) = jobs.filter(is_small) else { return Ok(false) };
+        let updates = jobs.into_iter().map(KeyJob::compute_keys).collect::<Result<_>>()?;
+        self.views.lock().add_buffer_keys(updates, self.node.get_time());
+        Ok(true)
     }
 
     async fn compute_buffer_keys(&self, uuids: &[IndexUuid], tenant: u64) -> Result<()> {
@@ -163,7 +213,7 @@ impl Shard {
             let compute_all = move || jobs.into_iter().map(KeyJob::compute_keys).collect::<Result<Vec<_>>>();
             let updates =
                 self.node.environment.run_tenant_job(CpuPriority::Foreground, tenant, compute_all).await??;
-            self.views.lock().add_buffer_keys(updates);
+            self.views.lock().add_buffer_keys(updates, self.node.get_time());
             Ok(())
         };
         let batches: Vec<_> = uuids.chunks(BATCH_INDEX_COUNT).map(<[_]>::to_vec).collect();

@@ -471,24 +471,21 @@ impl SearcherNode {
             placement.add_snapshot(snapshot, request, |_| false);
             placement.tasks
         };
-        let move_to_partition = |task: &SegmentTask, may_offload: bool| {
+        let move_to_partition = |task: &SegmentTask| {
             let unit =
                 call.find_shard(task.entry.summary.id.shard).map_or(task.placement.unit, |shard| shard.unit);
             let fetch_unit = task.placement.fetch_unit.or(Some(task.placement.unit));
             let is_large = task.entry.summary.row_count >= self.config.min_distributed_segment_rows;
-            let placement =
-                SegmentPlacement { unit, fetch_unit: fetch_unit.filter(|_| may_offload && is_large) };
+            let placement = SegmentPlacement { unit, fetch_unit: fetch_unit.filter(|_| is_large) };
             SegmentTask { placement, ..task.clone() }
         };
         self.start_filter_round(ticket, &unfiltered, || {
-            let tasks = place_tasks(&unfiltered).iter().map(|task| move_to_partition(task, false)).collect();
+            let tasks = place_tasks(&unfiltered).iter().map(&move_to_partition).collect();
             vec![(self.local_member.clone(), tasks)]
         });
-        // A look-up reads a column of only the few row groups that pass their filters, which their homes may have.
+        // A large segment's home supplies what this node lacks, or searches it in its place.
         let mut home_tasks = place_tasks(&snapshot);
-        let tasks = Vec::from_iter(
-            home_tasks.iter().map(|task| move_to_partition(task, conditions.is_identifier_lookup)),
-        );
+        let tasks = Vec::from_iter(home_tasks.iter().map(&move_to_partition));
         let execution = Execution::new(self, ticket, deadline, request, (indexes, kinds), &tasks, false)?;
         let task_indexes = Vec::from_iter(0..tasks.len());
         tokio::select! {
@@ -501,7 +498,7 @@ impl SearcherNode {
         home_tasks.retain(|task| hit_ids.contains(&task.entry.summary.id));
         // A segment without a stored filter is cached whole here, for its key filter.
         for task in home_tasks.iter_mut().filter(|task| task.entry.summary.filter_chunk_count == 0) {
-            *task = move_to_partition(task, false);
+            *task = move_to_partition(task);
         }
         Ok(PartitionSearchResponse {
             stale_indexes: Vec::new(),

@@ -31,8 +31,6 @@ pub(super) struct SetConditions {
     plan_numbers: Vec<u32>,
     /// Whether id directories can rule out segments of some index.
     has_directory_condition: bool,
-    /// Whether stored filters rule out most row groups of some index.
-    pub is_identifier_lookup: bool,
 }
 
 impl SetConditions {
@@ -42,7 +40,6 @@ impl SetConditions {
             plan_conditions: vec![condition],
             plan_numbers: Vec::new(),
             has_directory_condition: false,
-            is_identifier_lookup: false,
         }
     }
 
@@ -60,7 +57,6 @@ impl SetConditions {
             for (number, (request, schema, positions)) in (0..).zip(request.group_indexes(indexes, kinds)) {
                 let plan = SearchPlan::compile_within(&request, schema, Some(&ticket.limits))?;
                 conditions.has_directory_condition |= plan.derive_directory_condition().is_some();
-                conditions.is_identifier_lookup |= plan.is_identifier_lookup();
                 positions.into_iter().for_each(|position| conditions.plan_numbers[position] = number);
                 conditions.plan_conditions.push(plan.derive_key_condition());
             }

@@ -127,8 +127,14 @@ impl Views {
         })
     }
 
-    pub(crate) fn add_buffer_keys(&mut self, updates: Vec<KeyUpdate>) {
+    pub(crate) fn add_buffer_keys(&mut self, updates: Vec<KeyUpdate>, now: MonotonicTime) {
         for update in updates {
+            // Every check would wait for this build. As after one ordinary search, advances now build a large buffer first.
+            if update.keys.is_none()
+                && let Some(searches) = self.start_search_activity(update.index)
+            {
+                searches.times[0] = Some(now);
+            }
             let Some(list) = self.lists.get_mut(&update.index) else { continue };
             // Otherwise a refresh has overtaken the update.
             if (list.first_values_version, list.get_key_sequence())
