@@ -16,6 +16,8 @@ Why 8: a failed indexer's load spreads over up to 8 others, and a move shifts an
   indexes" alone would put all of the next day's daily indexes on a new indexer. A new index's rate is unknown, so it is not used.
 - **A hot index grows by half**, at most every 10 s, onto the indexers that hold the least of it. Doubling gets there sooner,
   but the set never shrinks, and each shard adds a view check and segments to every search.
+- **Growth ends at one shard per indexer**, or four. `hot-index` grew to 32 shards on 10 indexers. The last 22 added no CPU, since one shard takes about 270,000 lines/s on four cores,
+  but each added a call and about ten fresh or late segments to every search. The cost is that a failed indexer's share of the index moves to one successor, not to three.
 - **Balancing is reluctant**, since a move makes the shard's requests wait for a commit and a claim, and a surge is the
   worst time for that. It starts when an indexer has under 60% of both the mean weight and the mean shard count, or has over
   120% of the weight and has been above 75% of its CPU or queue for 20 s. A weight is the smoothed write rate plus a base, so idle shards spread too. Each move must narrow a gap by a tenth of that gap or of the shard's weight,

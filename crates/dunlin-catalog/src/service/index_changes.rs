@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use dunlin_cluster::{ClusterState, Role};
 use dunlin_core::{IndexUuid, MonotonicTime, Result, ShardId, format_error};
 use dunlin_schema::Mapping;
 
@@ -20,6 +21,8 @@ use crate::types::*;
 
 /// Lets writers learn of a new placement, and the load settle, before an index grows again.
 const GROWTH_INTERVAL: Duration = Duration::from_secs(10);
+/// An index grows to one shard for each indexer, or to this many. A second shard on an indexer adds no CPU.
+const MIN_GROWTH_LIMIT: usize = 4;
 const MAX_COMPOSED_SCHEMA_COUNT: usize = 256;
 
 impl WorkingState {
@@ -29,6 +32,7 @@ impl WorkingState {
         record: &IndexRecord,
         known_shard_count: usize,
         is_newest_shard_hot: bool,
+        cluster: &ClusterState,
         now: MonotonicTime,
     ) -> usize {
         let (uuid, latest) = (record.identity.uuid, record.get_latest_version());
@@ -39,13 +43,16 @@ impl WorkingState {
             return 0;
         }
         // Every shard adds a view check and segments to each search, and the set never shrinks.
-        match self.growth_times.get(&uuid).filter(|(time, _)| now - *time < GROWTH_INTERVAL) {
+        let added_count = match self.growth_times.get(&uuid).filter(|(time, _)| now - *time < GROWTH_INTERVAL)
+        {
             None => shard_count.div_ceil(2),
             // An owner's average rate starts at zero and has a time constant of 15 s. So a shard that is hot within
             // `GROWTH_INTERVAL` of its addition gets over twice the threshold.
             Some(&(_, previous_count)) if is_newest_shard_hot && previous_count < shard_count => shard_count,
             Some(_) => 0,
-        }
+        };
+        let max_shard_count = cluster.list_members(Role::Indexer).count().max(MIN_GROWTH_LIMIT);
+        added_count.min(max_shard_count.saturating_sub(shard_count))
     }
 }
 
@@ -202,8 +209,13 @@ impl Transaction<'_> {
         let now = self.environment.get_monotonic_time();
         self.working.growth_times.retain(|_, (time, _)| now - *time < GROWTH_INTERVAL);
         let shard_count = record.get_latest_version().shards.len();
-        let added_count =
-            self.working.count_added_shards(&record, known_shard_count, is_newest_shard_hot, now);
+        let added_count = self.working.count_added_shards(
+            &record,
+            known_shard_count,
+            is_newest_shard_hot,
+            self.cluster,
+            now,
+        );
         if added_count > 0 {
             self.working.growth_times.insert(uuid, (now, shard_count));
             record.change_version(self.working.min_version_number, |version| {

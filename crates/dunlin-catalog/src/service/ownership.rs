@@ -386,10 +386,12 @@ impl Ownership {
             return Ok(());
         };
         let growing_record = {
+            let cluster = self.membership.get_state();
             let (working, now) = (&self.writer.lock().working, self.environment.get_monotonic_time());
             let record = working.state.find_record(*index).cloned();
             record.filter(|record| {
-                working.count_added_shards(record, *known_shard_count, *is_newest_shard_hot, now) > 0
+                working.count_added_shards(record, *known_shard_count, *is_newest_shard_hot, &cluster, now)
+                    > 0
             })
         };
         let Some(record) = growing_record else {

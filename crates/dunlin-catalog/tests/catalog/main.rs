@@ -447,6 +447,18 @@ async fn index_grows_again_at_once_only_if_its_newest_shard_is_hot() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn index_grows_to_one_shard_per_indexer_or_four() {
+    let fixture = Fixture::start().await;
+    let mut index = fixture.client.create_index("logs", Default::default()).await.unwrap();
+    for expected_count in [2, 3, 4, 4] {
+        fixture.client.request_growth(&index, index.shards[0]);
+        fixture.advance_time(Duration::from_secs(15)).await;
+        index = fixture.client.get_index("logs").await.unwrap();
+        assert_eq!(index.shards.len(), expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn deletion_resumes_after_failover_and_blocks_recreation_until_logged() {
     let fixture = Fixture::start().await;
     let index = fixture.client.create_index("logs", create_sharded_definition(3)).await.unwrap();
