@@ -46,6 +46,7 @@ fn run_request(
     }
     let context = SegmentContext {
         indexes: None,
+        matching_rows: None,
         limits: &dunlin_core::RequestLimits::create_unlimited(),
         summary: &segment.summary,
         index_name: "logs",

@@ -241,6 +241,7 @@ fn run_search(request: &SearchRequest, segments: &[(SegmentReader, BuiltSegment)
         let Some(hit_mode) = plan.select_hit_mode(summary, &merged) else { continue };
         let context = SegmentContext {
             indexes: None,
+            matching_rows: None,
             limits,
             summary,
             index_name: "logs",

@@ -31,7 +31,7 @@ mod value;
 pub use binding::{BoundRequest, BoundSchema};
 pub use category::list_category_words;
 pub use cursor::{CursorKey, TypeConflict};
-pub use execute::{HitMode, ReadStrategy, SegmentContext};
+pub use execute::{HitMode, IndexedRows, ReadStrategy, RunMatches, RunResult, SegmentContext};
 pub use finalize::MAX_RESULT_VALUES;
 pub use highlight::Highlighter;
 pub use matcher::{MAX_AUTOMATON_BYTES, MAX_PATTERN_CHARACTERS, MAX_QUERY_AUTOMATON_BYTES};

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use dunlin_core::{HashMap, MonotonicTime, SegmentId, SegmentSummary, Timestamp};
-use dunlin_segment::{IndexAccess, IndexBudget, IndexRank, SegmentIndexes};
+use dunlin_segment::{IndexAccess, IndexBudget, IndexPurpose, SegmentIndexes};
 use parking_lot::RwLock;
 
 use crate::SearcherConfig;
@@ -23,15 +23,12 @@ const SEGMENT_OVERHEAD_BYTES: usize = 1_024;
 /// The working set forgets a chunk that no search reads for 5 minutes, and a new replica would then not load it. So
 /// the chunks of an indexed segment are renewed at this interval.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
-/// A fuller cache builds no index of this rank.
-const MAX_POSTINGS_PERCENT: u64 = 85;
-const MAX_PROJECTION_PERCENT: u64 = 70;
 /// A fuller cache builds no index of a secondary entry. See [`State::is_secondary`].
 const MAX_SECONDARY_PERCENT: u64 = 50;
 /// A fuller cache removes the secondary entries.
 const SECONDARY_EVICTION_PERCENT: u64 = 65;
-/// A fuller cache without those removes entries that no search has read for over `MAX_IDLE_INTERVAL_COUNT`, then projections.
-const PROJECTION_EVICTION_PERCENT: u64 = 84;
+/// A fuller cache without those removes entries that no search has read for over `MAX_IDLE_INTERVAL_COUNT`.
+const IDLE_EVICTION_PERCENT: u64 = 84;
 /// A fuller cache without those removes the indexes of the largest tenant's oldest rows, which the fewest searches cover.
 const PRIMARY_EVICTION_PERCENT: u64 = 95;
 const MAX_IDLE_INTERVAL_COUNT: u64 = 2;
@@ -73,6 +70,7 @@ pub(crate) enum BuildMode {
     Immediate,
     /// An index that is due is not built. [`IndexHandle::has_deferred_build`] reports it.
     Deferred,
+    OnlyForAggregations,
 }
 
 #[derive(Default)]
@@ -127,7 +125,7 @@ impl State {
         }
     }
 
-    /// Removes only as many as end below `PROJECTION_EVICTION_PERCENT`, since their searches may have merely paused.
+    /// Removes only as many as end below `IDLE_EVICTION_PERCENT`, since their searches may have merely paused.
     fn remove_idle_entries(&mut self) {
         let entries = self
             .segments
@@ -138,7 +136,7 @@ impl State {
         );
         entries.sort_unstable();
         for (_, id) in entries {
-            if self.exceeds_percent(PROJECTION_EVICTION_PERCENT) {
+            if self.exceeds_percent(IDLE_EVICTION_PERCENT) {
                 self.remove_segment(id);
             }
         }
@@ -338,20 +336,9 @@ impl ColumnIndexCache {
             state.remove_secondary_entries();
             state.remove_idle_entries();
         }
-        if state.exceeds_percent(PROJECTION_EVICTION_PERCENT) {
-            let segments = Vec::from_iter(state.segments.values().cloned());
-            // A search locks `state` while it holds the lock of a segment's indexes.
-            drop(state);
-            for segment in segments {
-                if let byte_count @ 1.. = segment.indexes.remove_projections() {
-                    self.state.write().release_bytes(&segment, byte_count);
-                }
-            }
-            let state = &mut *self.state.write();
-            if state.exceeds_percent(PRIMARY_EVICTION_PERCENT) {
-                state.demote_oldest_entries();
-                state.remove_secondary_entries();
-            }
+        if state.exceeds_percent(PRIMARY_EVICTION_PERCENT) {
+            state.demote_oldest_entries();
+            state.remove_secondary_entries();
         }
     }
 
@@ -384,16 +371,10 @@ impl ColumnIndexCache {
 }
 
 impl IndexHandle<'_> {
-    /// Whether the cache has the memory for an index of `rank`.
-    pub(crate) fn may_build(&self, rank: IndexRank) -> bool {
+    /// Whether the cache has the memory for another index. `reserve_bytes` may evict those of another tenant.
+    pub(crate) fn may_build(&self) -> bool {
         let state = self.cache.state.read();
-        !state.exceeds_percent(match rank {
-            _ if state.is_secondary(&self.segment) => MAX_SECONDARY_PERCENT,
-            // `reserve_bytes` may evict the indexes of another tenant.
-            IndexRank::Primary => return true,
-            IndexRank::Postings => MAX_POSTINGS_PERCENT,
-            IndexRank::Projection => MAX_PROJECTION_PERCENT,
-        })
+        !(state.exceeds_percent(MAX_SECONDARY_PERCENT) && state.is_secondary(&self.segment))
     }
 
     pub(crate) fn has_deferred_build(&self) -> bool {
@@ -410,12 +391,15 @@ impl IndexHandle<'_> {
 }
 
 impl IndexBudget for IndexHandle<'_> {
-    fn request_build(&self, rank: IndexRank) -> bool {
-        if !self.may_build(rank) {
-            return false;
+    fn request_build(&self, purpose: IndexPurpose) -> bool {
+        match self.build_mode {
+            BuildMode::OnlyForAggregations => purpose == IndexPurpose::Aggregation && self.may_build(),
+            BuildMode::Immediate => self.may_build(),
+            BuildMode::Deferred => {
+                self.has_deferred_build.set(self.may_build());
+                false
+            }
         }
-        self.has_deferred_build.set(self.build_mode == BuildMode::Deferred);
-        self.build_mode == BuildMode::Immediate
     }
 
     fn reserve_bytes(&self, byte_count: usize) -> bool {
@@ -473,8 +457,8 @@ mod tests {
         numbers.filter(reserve_segment).count()
     }
 
-    fn may_build(cache: &ColumnIndexCache, number: u64, rank: IndexRank) -> bool {
-        open_segment(cache, 1, number).is_some_and(|handle| handle.request_build(rank))
+    fn may_build(cache: &ColumnIndexCache, number: u64) -> bool {
+        open_segment(cache, 1, number).is_some_and(|handle| handle.request_build(IndexPurpose::Filter))
     }
 
     #[test]
@@ -485,7 +469,7 @@ mod tests {
         cache.insert_run(Run::new((0..24).map(create_summary).collect()), 1);
         cache.expire_segments(MonotonicTime::default(), 0);
         assert_eq!(cache.count_bytes() / (16 << 10), 39);
-        assert!(may_build(&cache, 24, IndexRank::Projection) && !may_build(&cache, 23, IndexRank::Primary));
+        assert!(may_build(&cache, 24) && !may_build(&cache, 23));
     }
 
     #[test]
@@ -508,7 +492,7 @@ mod tests {
             cache.expire_segments(MonotonicTime::default(), 0);
         }
         assert_eq!(cache.count_bytes(), 60 * (16 << 10));
-        assert!(may_build(&cache, 40, IndexRank::Primary) && !may_build(&cache, 39, IndexRank::Primary));
+        assert!(may_build(&cache, 40) && !may_build(&cache, 39));
     }
 
     #[test]
@@ -525,10 +509,9 @@ mod tests {
     fn old_segments_leave_room_for_recent_ones() {
         let cache = create_cache();
         assert_eq!(reserve_segments(&cache, 1, 0..64), 64);
-        assert!(!open_segment(&cache, 1, 63).unwrap().request_build(IndexRank::Postings));
         cache.expire_segments(MonotonicTime::default() + RENEWAL_INTERVAL, RECENT_SPAN + 24);
         assert_eq!(cache.count_bytes(), 40 * (16 << 10));
-        let may_build = |number| may_build(&cache, number, IndexRank::Postings);
+        let may_build = |number| may_build(&cache, number);
         assert!(may_build(24) && !may_build(23));
     }
 

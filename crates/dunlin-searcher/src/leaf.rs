@@ -163,11 +163,13 @@ impl SegmentWork {
         let entry = job.entry.clone();
         let (summary, deletes) = (&entry.summary, decode_deletes(&entry)?);
         let build_mode = match job.run_role {
-            RunRole::AwaitsIndexes | RunRole::Counted { has_enough_hits: true } => BuildMode::Deferred,
+            RunRole::Uncounted | RunRole::Counted { has_enough_hits: true } => BuildMode::OnlyForAggregations,
             _ => BuildMode::Immediate,
         };
         let indexes = reads.column_indexes.open_segment(summary, self.tenant, build_mode);
+        let matching_rows = job.matching_rows.clone();
         let context = SegmentContext {
+            matching_rows: matching_rows.as_ref(),
             indexes: indexes.as_ref().map(|handle| handle.get_access()),
             summary: &entry.summary,
             index_name: &self.index.name,
@@ -455,14 +457,21 @@ impl<'a> Execution<'a> {
     pub(crate) async fn run_tasks(&self, task_indexes: &[usize], slot: &mut InlineSlot<'_>) -> Result<()> {
         let node = self.node;
         let wall_time = node.environment.get_wall_time();
-        let remaining = self.search_runs(task_indexes, slot).await?;
+        let mut member_matches = HashMap::default();
+        let remaining = self.search_runs(task_indexes, &mut member_matches, slot).await?;
         let remaining = self.search_combined_segments(remaining, slot).await?;
         let mut jobs = Vec::with_capacity(remaining.len());
         for (task_index, run_role) in remaining {
             let task = &self.tasks[task_index];
             let mut job = SegmentJob::new(task_index, task, wall_time);
+            if let Some((rows, time_range)) = member_matches.remove(&task_index) {
+                (job.matching_rows, job.time_range) = (Some(rows), job.time_range.intersect(time_range));
+            }
             job.run_role = run_role;
-            if self.results.is_some() && self.request.kind == RequestKind::Search {
+            if self.results.is_some()
+                && !job.run_role.is_counted()
+                && self.request.kind == RequestKind::Search
+            {
                 let time_range = self.plans[task.index as usize].get_time_range();
                 for start in
                     list_split_times(&task.entry, time_range, node.config.min_part_rows).into_iter().rev()

@@ -16,7 +16,7 @@ use dunlin_core::{
     format_error,
 };
 use dunlin_protocol::{SegmentEntry, SegmentLocation};
-use dunlin_query::PartialResult;
+use dunlin_query::{IndexedRows, PartialResult};
 use dunlin_scheduler::{Phase, Ticket};
 use dunlin_segment::{ChunkSource, ReadError, ReadResult, SegmentReader, SegmentVisitor};
 use dunlin_store::layout::{format_data_key, parse_data_prefix};
@@ -69,13 +69,14 @@ pub(crate) fn record_store_failure(ticket: &Ticket, entry: &SegmentEntry, error:
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum RunRole {
     None,
-    /// The run lacks indexes for the search. The segment builds none of its own in their place.
-    AwaitsIndexes,
+    /// The segment builds no index for the query in place of the run's.
+    Uncounted,
     /// The run's result covers the segment's rows, so only its hits may be merged. If the run alone has enough of them, the
     /// search reads few segments, and those build no index.
     Counted {
         has_enough_hits: bool,
     },
+    /// No row of the segment adds anything to the run's result.
     HasNoMatch,
 }
 
@@ -104,6 +105,8 @@ pub(crate) struct SegmentJob {
     pub was_sent_to_owner: bool,
     pub was_offloaded: bool,
     pub run_role: RunRole,
+    /// From the run's indexes, for `time_range`.
+    pub matching_rows: Option<IndexedRows>,
     /// Of the chunks that its successful read used.
     pub read_bytes: u64,
     reader: Option<Arc<SegmentReader>>,
@@ -135,6 +138,7 @@ impl SegmentJob {
             was_sent_to_owner: false,
             was_offloaded: false,
             run_role: RunRole::None,
+            matching_rows: None,
             read_bytes: 0,
             reader: None,
             pinned,

@@ -57,6 +57,10 @@ impl Bitmap {
         &self.words
     }
 
+    pub fn into_words(self) -> Vec<u64> {
+        self.words
+    }
+
     pub fn has_ones(&self) -> bool {
         self.words.chunks(16).any(|words| words.iter().fold(0, |union, word| union | word) != 0)
     }

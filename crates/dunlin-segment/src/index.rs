@@ -16,14 +16,14 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use dunlin_core::{ErrorKind, Result};
 
-pub use self::coded_column::CodedColumn;
+pub use self::coded_column::{CodedColumn, ColumnCodes, IndexedColumn};
 pub use self::hashed_postings::ExactValue;
 use self::hashed_postings::HashedPostings;
 pub use self::letter_pairs::LetterPairs;
 use self::postings::CodePostings;
 pub use self::row_filter::RowFilter;
 pub use self::run::{RunLayout, RunSegments, SegmentVisitor};
-pub use self::source::{ColumnStatistics, IndexSource};
+pub use self::source::{ColumnList, ColumnStatistics, IndexSource};
 use crate::{ColumnId, ColumnInfo, PackedArray, ReadError, ReadResult, Shortcut};
 
 /// A larger segment has no indexes: a build would hold too much temporary memory.
@@ -41,60 +41,47 @@ pub trait IndexBudget {
     fn release_bytes(&self, byte_count: usize);
 
     /// Called when an index is worth its build. If this returns false, the next search asks again.
-    fn request_build(&self, _rank: IndexRank) -> bool {
+    fn request_build(&self, _purpose: IndexPurpose) -> bool {
         true
     }
 }
 
-/// Descending by the CPU time that a byte of the index saves.
 #[derive(Clone, Copy, PartialEq)]
-pub enum IndexRank {
-    /// Without it the row groups are scanned.
-    Primary,
-    /// It speeds up the scan of a primary index.
-    Postings,
-    /// It speeds up the scan of postings. There can be one for each pair of columns.
-    Projection,
+pub enum IndexPurpose {
+    /// A run's index of this kind makes those of its members unnecessary.
+    Filter,
+    Aggregation,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum IndexKey {
+    Codes(ColumnId),
     Values(ColumnId),
     Words(ColumnId),
     HashedPostings(ColumnId),
     LetterPairs,
-    /// Of the coded column in this slot.
-    Postings(u16),
-    /// The codes of the column in the second slot, in the order of the postings of the first.
-    Projection(u16, u16),
 }
 
 impl IndexKey {
-    fn get_rank(self) -> IndexRank {
-        match self {
-            Self::Postings(_) => IndexRank::Postings,
-            Self::Projection(..) => IndexRank::Projection,
-            _ => IndexRank::Primary,
-        }
+    fn get_purpose(self) -> IndexPurpose {
+        if let Self::Codes(_) = self { IndexPurpose::Aggregation } else { IndexPurpose::Filter }
     }
 
     fn get_shortcut(self) -> Shortcut {
         match self {
+            Self::Codes(_) => Shortcut::CodeIndex,
             Self::Values(_) => Shortcut::ValueIndex,
             Self::Words(_) => Shortcut::WordIndex,
             Self::HashedPostings(_) => Shortcut::HashedPostings,
             Self::LetterPairs => Shortcut::LetterPairs,
-            Self::Postings(_) => Shortcut::CodePostings,
-            Self::Projection(..) => Shortcut::Projection,
         }
     }
 
     /// The cost of the build, in scans of the whole segment.
     fn get_build_cost(self) -> u64 {
         match self {
-            Self::Values(_) | Self::HashedPostings(_) => 8,
-            Self::Words(_) | Self::Postings(_) => 4,
-            Self::Projection(..) => 3,
+            Self::Codes(_) | Self::Values(_) | Self::HashedPostings(_) => 8,
+            Self::Words(_) => 4,
             Self::LetterPairs => 2,
         }
     }
@@ -132,19 +119,8 @@ impl SegmentIndexes {
     pub fn has_single_values(&self, column: ColumnId) -> bool {
         let (keys, slots) = &*self.lock_slots();
         keys.iter().zip(slots).any(|entry| {
-            matches!(entry, (IndexKey::Values(id) | IndexKey::HashedPostings(id), Slot::Built(_)) if *id == column)
+            matches!(entry, (IndexKey::Codes(id) | IndexKey::Values(id) | IndexKey::HashedPostings(id), Slot::Built(_)) if *id == column)
         })
-    }
-
-    /// Returns the bytes that the projections had reserved. The caller releases them.
-    pub fn remove_projections(&self) -> usize {
-        let remove_projection = |slot: &mut Slot| {
-            let Slot::Built(index) = slot else { return None };
-            let byte_count = size_of::<PackedCodes>() + index.downcast_ref::<PackedCodes>()?.get_heap_size();
-            *slot = Slot::Counting { scanned_row_count: 0 };
-            Some(byte_count)
-        };
-        self.lock_slots().1.iter_mut().filter_map(remove_projection).sum()
     }
 
     /// As [`IndexReader::find_letter_pairs`], but counts no scan.
@@ -168,7 +144,7 @@ trait HeapSize {
 }
 
 /// Owns the bytes of a [`PackedArray`].
-struct PackedCodes {
+pub struct PackedCodes {
     /// Has `PADDING_LENGTH` codes of padding, so that a scan from any position covers whole words.
     bytes: Vec<u8>,
     padded_length: u32,
@@ -234,21 +210,18 @@ impl IndexReader<'_> {
     /// With one threshold, a single search would build the indexes of all its segments. No search waits for those of a run.
     fn compute_build_threshold(&self, key: IndexKey) -> u64 {
         let row_count = u64::from(self.get_row_count());
-        let IndexSource::Segment(segment, _) = self.source else {
-            // The columns of any other index have recurred already.
-            return row_count * if key.get_rank() == IndexRank::Primary { key.get_build_cost() } else { 1 };
-        };
+        let IndexSource::Segment(segment, _) = self.source else { return row_count * key.get_build_cost() };
         let id = segment.get_summary().id;
         let fraction = (id.number ^ u64::from(id.shard.0) << 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
         row_count + 1 + row_count * 2 * (key.get_build_cost() - 1) * fraction / 256
     }
 
-    /// Returns `None`, and counts a scan, if the index is absent and not yet worth its cost. `build` gets the index's
-    /// slot, and returns `None` if the column does not allow the index.
+    /// Returns `None`, and counts a scan, if the index is absent and not yet worth its cost. `build` returns
+    /// `None` if the column does not allow the index.
     fn find_index<Index: HeapSize + Send + Sync + 'static>(
         &self,
         key: IndexKey,
-        build: impl FnOnce(u16) -> ReadResult<Option<Index>>,
+        build: impl FnOnce() -> ReadResult<Option<Index>>,
     ) -> Result<Option<Arc<Index>>> {
         let IndexAccess { indexes, budget, builds_eagerly } = self.access;
         let position = {
@@ -269,7 +242,7 @@ impl IndexReader<'_> {
                 Slot::Counting { scanned_row_count } => {
                     *scanned_row_count += self.rows.len() as u64;
                     let is_due = builds_eagerly || *scanned_row_count >= self.compute_build_threshold(key);
-                    if !is_due || !budget.request_build(key.get_rank()) {
+                    if !is_due || !budget.request_build(key.get_purpose()) {
                         return Ok(None);
                     }
                 }
@@ -280,7 +253,7 @@ impl IndexReader<'_> {
         let (mut slot, mut result) = (Slot::Counting { scanned_row_count: 0 }, Ok(None));
         let mut reserved_bytes = RESERVED_BYTES_PER_ROW * self.get_row_count() as usize;
         if budget.reserve_bytes(reserved_bytes) {
-            match build(position as u16) {
+            match build() {
                 Ok(Some(index)) => {
                     let byte_count = size_of::<Index>() + index.get_heap_size();
                     if byte_count <= reserved_bytes || budget.reserve_bytes(byte_count - reserved_bytes) {
@@ -305,26 +278,33 @@ impl IndexReader<'_> {
         result
     }
 
-    /// `column` with a code for each distinct value.
-    pub fn find_values(&self, column: ColumnInfo) -> Result<Option<Arc<CodedColumn>>> {
-        self.find_index(IndexKey::Values(column.id), |slot| CodedColumn::from_values(self, column, slot))
+    /// `column` with one dictionary, and the code of each row.
+    pub fn find_codes(&self, column: ColumnInfo) -> Result<Option<Arc<ColumnCodes>>> {
+        self.find_index(IndexKey::Codes(column.id), || ColumnCodes::from_values(self, column))
     }
 
-    /// The string `column` with a code for each distinct sequence of tokens, in which all tokens with a digit are equal.
-    pub fn find_words(&self, column: ColumnInfo) -> Result<Option<Arc<CodedColumn>>> {
-        self.find_index(IndexKey::Words(column.id), |slot| CodedColumn::from_words(self, column, slot))
+    /// The rows of each distinct value of `column`.
+    pub fn find_values(&self, column: ColumnInfo) -> Result<Option<Arc<IndexedColumn>>> {
+        let build =
+            || Ok(ColumnCodes::from_values(self, column)?.map(ColumnCodes::into_postings).transpose()?);
+        self.find_index(IndexKey::Values(column.id), build)
     }
 
-    /// A run has none.
+    /// The rows of each distinct sequence of tokens of the string `column`, in which all tokens with a digit are equal.
+    pub fn find_words(&self, column: ColumnInfo) -> Result<Option<Arc<IndexedColumn>>> {
+        let build =
+            || Ok(ColumnCodes::from_words(self, column)?.map(ColumnCodes::into_postings).transpose()?);
+        self.find_index(IndexKey::Words(column.id), build)
+    }
+
     pub fn find_letter_pairs(&self) -> Result<Option<Arc<LetterPairs>>> {
-        let IndexSource::Segment(segment, chunks) = self.source else { return Ok(None) };
-        self.find_index(IndexKey::LetterPairs, |_| LetterPairs::build(segment, chunks))
+        self.find_index(IndexKey::LetterPairs, || LetterPairs::build(self.source))
     }
 
     /// The rows that have `value` in `column`, which has its type and may have any number of distinct values. `None` if
     /// a scan is cheaper.
     pub fn select_exact(&self, column: ColumnInfo, value: ExactValue) -> Result<Option<RowFilter>> {
-        let build = |_| HashedPostings::build(self, column);
+        let build = || HashedPostings::build(self, column);
         let Some(postings) = self.find_index(IndexKey::HashedPostings(column.id), build)? else {
             return Ok(None);
         };
@@ -333,18 +313,5 @@ impl IndexReader<'_> {
         }
         let rows = crate::MissingChunks::default().record(postings.find_rows(self, column, value))?;
         Ok(rows.map(RowFilter::from_rows))
-    }
-
-    fn find_postings(&self, column: &CodedColumn) -> Result<Option<Arc<CodePostings>>> {
-        self.find_index(IndexKey::Postings(column.slot), |_| Ok(CodePostings::build(column)?))
-    }
-
-    fn find_projection(
-        &self,
-        (driver, postings): (&CodedColumn, &CodePostings),
-        column: &CodedColumn,
-    ) -> Result<Option<Arc<PackedCodes>>> {
-        let build = |_| Ok(Some(postings.project_column(column)?));
-        self.find_index(IndexKey::Projection(driver.slot, column.slot), build)
     }
 }

@@ -58,8 +58,9 @@ pub use first_values::{
     parse_template_date, record_first_values,
 };
 pub use index::{
-    CodedColumn, ColumnStatistics, ExactValue, IndexAccess, IndexBudget, IndexRank, IndexReader, IndexSource,
-    LetterPairs, MAX_INDEXED_ROWS, RowFilter, RunLayout, RunSegments, SegmentIndexes, SegmentVisitor,
+    ColumnCodes, ColumnList, ColumnStatistics, ExactValue, IndexAccess, IndexBudget, IndexPurpose,
+    IndexReader, IndexSource, IndexedColumn, LetterPairs, MAX_INDEXED_ROWS, RowFilter, RunLayout,
+    RunSegments, SegmentIndexes, SegmentVisitor,
 };
 pub use interner::Interner;
 pub use kernels::extract_labelled_rows;

@@ -5,15 +5,16 @@
 
 use std::cmp::Ordering;
 use std::ops::Range;
+use std::sync::Arc;
 
 use dunlin_core::{
-    Result, check_step, convert_from_milliseconds, convert_to_milliseconds, is_step_interrupted,
+    Result, TimeRange, check_step, convert_from_milliseconds, convert_to_milliseconds, is_step_interrupted,
 };
 use dunlin_date::Rounding;
 use dunlin_segment::{
-    Bitmap, ChunkSource, CodedColumn, ColumnInfo, ExactValue, IndexAccess, IndexReader, IndexSource,
-    MAX_INDEXED_ROWS, MissingChunks, Number, ReadResult, RowFilter, RunLayout, RunSegments, SegmentReader,
-    ValueType,
+    Bitmap, ChunkSource, ColumnInfo, ColumnList, ExactValue, IndexAccess, IndexReader, IndexSource,
+    IndexedColumn, MAX_INDEXED_ROWS, MissingChunks, Number, ReadResult, RowFilter, RunLayout, RunSegments,
+    SegmentReader, Shortcut, ValueType,
 };
 
 use super::leaf::is_outside;
@@ -23,7 +24,7 @@ use crate::partial::{PartialAggregation, get_list_heap_size, normalize_counts};
 use crate::plan::aggregation::{AggregationPlan, DOC_COUNT_FIELD, Operation};
 use crate::plan::field::Source;
 use crate::plan::node::{BoolNode, BoundField, FieldSelector, Leaf, Node, SelectedFields, ValueRanges};
-use crate::{PartialResult, RequestKind, SearchPlan, Value};
+use crate::{PartialResult, RequestKind, SearchPlan, SortOrder, Value};
 
 /// A leaf with more values or ranges is scanned, since each costs a look-up and a union.
 const MAX_RANGE_COUNT: usize = 16;
@@ -38,17 +39,56 @@ pub(super) enum IndexOutcome {
     Unused,
 }
 
-pub(super) struct IndexedRows {
-    /// A bit for each row of the segment.
-    rows: Bitmap,
+/// The rows of one segment that match a plan's query.
+#[derive(Clone)]
+pub struct IndexedRows {
+    /// From `first_bit` on, a bit for each row of the segment.
+    rows: Arc<Bitmap>,
+    first_bit: u32,
     /// Otherwise `rows` is a superset of the matches.
-    pub is_exact: bool,
+    pub(super) is_exact: bool,
+}
+
+/// What the indexes of a run tell about a plan. The default tells nothing.
+#[derive(Default)]
+pub struct RunResult {
+    /// The merged result of the run's segments with [`HitMode::Skip`].
+    pub counts: Option<PartialResult>,
+    /// Absent if the segments have to evaluate the query, or have nothing to add to `counts`.
+    pub matches: Option<RunMatches>,
+}
+
+/// The matching rows of a run that have a timestamp in `time_range`.
+pub struct RunMatches {
+    /// By source row.
+    rows: Arc<Bitmap>,
+    is_exact: bool,
+    /// Beside [`RunResult::counts`] it has every hit of the run. Otherwise it has every row.
+    pub time_range: TimeRange,
+}
+
+impl RunMatches {
+    pub fn get_memory_size(&self) -> usize {
+        size_of_val(self.rows.as_words())
+    }
+
+    /// `None` if the segment with `source_rows` has no match.
+    pub fn select_segment_rows(&self, source_rows: Range<u32>) -> Option<IndexedRows> {
+        let Self { rows, is_exact, .. } = self;
+        Shortcut::RunRows.record_use();
+        (rows.count_ones_in_range(source_rows.clone()) > 0).then(|| IndexedRows {
+            rows: rows.clone(),
+            first_bit: source_rows.start,
+            is_exact: *is_exact,
+        })
+    }
 }
 
 impl IndexedRows {
     /// A bit for each row of a group.
-    pub fn extract_group(&self, first_row: u32, row_count: u32) -> Bitmap {
-        let (words, shift) = (&self.rows.as_words()[first_row as usize / 64..], first_row % 64);
+    pub(super) fn extract_group(&self, first_row: u32, row_count: u32) -> Bitmap {
+        let first_bit = self.first_bit + first_row;
+        let (words, shift) = (&self.rows.as_words()[first_bit as usize / 64..], first_bit % 64);
         let get_word = |index: usize| u128::from(words.get(index).copied().unwrap_or(0));
         let shift_word = |index| ((get_word(index + 1) << 64 | get_word(index)) >> shift) as u64;
         Bitmap::from_words((0..row_count.div_ceil(64) as usize).map(shift_word).collect(), row_count)
@@ -110,19 +150,19 @@ impl FilterResolver<'_> {
             union = reader.unite_filters(std::mem::take(&mut union), resolver.resolve_node(node, field)?)?;
             Result::<()>::Ok(())
         };
-        match (&selector.fields, reader.source) {
-            (SelectedFields::One { name, source, node }, _) => {
+        match &selector.fields {
+            SelectedFields::One { name, source, node } => {
                 add_field(self, BoundField { name: (name, ""), source: source.borrow_path() }, node)?;
             }
-            (SelectedFields::Pattern(pattern), IndexSource::Segment(segment, _)) => {
+            SelectedFields::Pattern(pattern) => {
                 let letter_pairs = if selector.has_words() { reader.find_letter_pairs()? } else { None };
-                let paths = letter_pairs.map(|pairs| pattern.list_matching_paths(segment, Some(&pairs)));
+                let paths =
+                    letter_pairs.map(|pairs| pattern.list_matching_paths(reader.source, Some(&pairs)));
                 let Some(paths) = paths.filter(|paths| paths.len() <= MAX_PATTERN_PATH_COUNT) else {
                     return Ok(self.record_unresolved());
                 };
                 pattern.visit_fields(&paths, |field, node| add_field(self, field, node))?;
             }
-            (SelectedFields::Pattern(_), IndexSource::Run(..)) => return Ok(self.record_unresolved()),
         }
         Ok(union)
     }
@@ -175,7 +215,7 @@ impl FilterResolver<'_> {
                 if phrase.slop > 0 || phrase.unsplit.is_some() || tokens.clone().any(|token| token.is_none())
                 {
                     None
-                } else if let Some(encoded) = CodedColumn::encode_phrase(tokens.flatten()) {
+                } else if let Some(encoded) = IndexedColumn::encode_phrase(tokens.flatten()) {
                     reader.find_words(column)?.map(|words| words.select_phrase(&encoded))
                 } else {
                     self.test_strings(column, |text| phrase.has_occurrence(text))?
@@ -334,6 +374,9 @@ impl SearchPlan {
         segment: &SegmentReader,
         chunks: &dyn ChunkSource,
     ) -> Result<IndexOutcome> {
+        if let Some(rows) = context.matching_rows {
+            return Ok(IndexOutcome::Rows(rows.clone()));
+        }
         let Some(access) = context.indexes.filter(|_| context.summary.row_count <= MAX_INDEXED_ROWS) else {
             return Ok(IndexOutcome::Unused);
         };
@@ -345,7 +388,7 @@ impl SearchPlan {
         let Some(rows) = rows.filter(|rows| !rows.is_empty()) else { return Ok(IndexOutcome::Unused) };
         let reader = &IndexReader { access, source: IndexSource::Segment(segment, chunks), rows };
         let mut resolver = FilterResolver { reader, unresolved_count: 0 };
-        let filter = resolver.resolve_node(&self.root, BoundField::NONE)?;
+        let mut filter = resolver.resolve_node(&self.root, BoundField::NONE)?;
         let is_exact = resolver.unresolved_count == 0;
         if filter.is_empty() && self.term_lists.is_empty() {
             return Ok(IndexOutcome::Complete(PartialResult::default()));
@@ -364,14 +407,20 @@ impl SearchPlan {
             }
             _ => None,
         };
-        let Some(buckets) = buckets.filter(|buckets| !buckets.0.is_empty()) else {
+        let Some((mut bounds, start_times)) = buckets.filter(|buckets| !buckets.0.is_empty()) else {
             return Ok(match filter.is_full() {
                 true => IndexOutcome::Unused,
-                false => IndexOutcome::Rows(IndexedRows { rows: reader.find_rows(filter)?, is_exact }),
+                false => IndexOutcome::Rows(IndexedRows {
+                    rows: reader.find_rows(filter)?.into(),
+                    first_bit: 0,
+                    is_exact,
+                }),
             });
         };
         let deleted_rows = context.deletes.into_iter().flat_map(|deletes| deletes.range(reader.rows.clone()));
-        count_buckets(reader, filter, deleted_rows.collect(), buckets).map(IndexOutcome::Complete)
+        filter.intersect_with(reader.invert_filter(RowFilter::from_rows(deleted_rows.collect()))?);
+        bounds.push(reader.rows.end);
+        Ok(IndexOutcome::Complete(create_counted_result(reader.count_rows(filter, &bounds)?, start_times)))
     }
 
     /// `None` if the result without hits needs more than counts by row range.
@@ -405,46 +454,83 @@ impl SearchPlan {
         !self.scans_rows && !self.is_deletion
     }
 
-    /// False guarantees that [`Self::search_run`] returns `None`.
+    /// False guarantees that [`Self::search_run`] tells nothing that saves a search of a segment any work.
     pub fn may_search_runs(&self) -> bool {
-        self.find_counting().is_some() && may_resolve_node(&self.root)
+        self.term_lists.is_empty()
+            && may_resolve_node(&self.root)
+            && (self.has_only_counts() || !matches!(self.root, Node::All(_)))
     }
 
-    /// The merged result of the run's segments with [`HitMode::Skip`], or `None` if its indexes do not answer the plan.
+    /// Whether indexes can give the whole result without hits.
+    pub fn has_only_counts(&self) -> bool {
+        self.find_counting().is_some()
+    }
+
     /// `deleted_rows` are rows of the run, in any order. Requests no chunk.
     pub fn search_run(
         &self,
         access: IndexAccess,
         (layout, segments): (&RunLayout, &dyn RunSegments),
         mut deleted_rows: Vec<u32>,
-    ) -> Result<Option<PartialResult>> {
-        let (Some(counting), Some(rows)) = (self.find_counting(), layout.find_row_range(self.time_range))
-        else {
-            return Ok(None);
+        hit_mode: HitMode,
+    ) -> Result<RunResult> {
+        let Some(rows) = layout.find_row_range(self.time_range).filter(|_| self.may_search_runs()) else {
+            return Ok(RunResult::default());
         };
-        if rows.is_empty() {
-            return Ok(Some(PartialResult::default()));
-        }
         let reader = &IndexReader { access, source: IndexSource::Run(layout, segments), rows };
         let mut resolver = FilterResolver { reader, unresolved_count: 0 };
-        let filter = resolver.resolve_node(&self.root, BoundField::NONE)?;
-        let buckets = match counting {
-            _ if filter.is_empty() => return Ok(Some(PartialResult::default())),
-            _ if resolver.unresolved_count > 0 => return Ok(None),
-            Counting::Total => (vec![reader.rows.start], Vec::new()),
-            Counting::Histogram(_) if !reader.source.find_columns(DOC_COUNT_FIELD).is_empty() => {
-                return Ok(None);
-            }
-            Counting::Histogram(rounding) => list_run_buckets(
-                layout,
-                &reader.rows,
-                convert_to_milliseconds(self.time_range.start),
-                rounding,
-            ),
+        let mut filter = match reader.rows.is_empty() {
+            true => RowFilter::create_empty(),
+            false => resolver.resolve_node(&self.root, BoundField::NONE)?,
         };
-        deleted_rows.retain(|row| reader.rows.contains(row));
+        if filter.is_empty() {
+            return Ok(RunResult { counts: Some(PartialResult::default()), matches: None });
+        }
+        let is_exact = resolver.unresolved_count == 0;
+        let create_matches = |rows: &Bitmap, (range, time_range)| {
+            Some(RunMatches { rows: layout.convert_to_source_rows(rows, range).into(), is_exact, time_range })
+        };
+        let all_rows = (reader.rows.clone(), TimeRange::ALL);
+        let (mut bounds, start_times) = match self.find_counting().filter(|_| is_exact) {
+            Some(Counting::Total) => (vec![reader.rows.start], Vec::new()),
+            Some(Counting::Histogram(rounding)) if reader.source.find_columns(DOC_COUNT_FIELD).is_empty() => {
+                list_run_buckets(
+                    layout,
+                    &reader.rows,
+                    convert_to_milliseconds(self.time_range.start),
+                    rounding,
+                )
+            }
+            _ if filter.is_full() => return Ok(RunResult::default()),
+            _ => {
+                return Ok(RunResult {
+                    counts: None,
+                    matches: create_matches(&reader.find_rows(filter)?, all_rows),
+                });
+            }
+        };
+        bounds.push(reader.rows.end);
         deleted_rows.sort_unstable();
-        count_buckets(reader, filter, deleted_rows, buckets).map(Some)
+        filter.intersect_with(reader.invert_filter(RowFilter::from_rows(deleted_rows))?);
+        if hit_mode == HitMode::Skip || self.hits.limit == 0 {
+            let counts = create_counted_result(reader.count_rows(filter, &bounds)?, start_times);
+            return Ok(RunResult { counts: Some(counts), matches: None });
+        }
+        let rows = reader.find_rows(filter)?;
+        let counts = bounds.windows(2).map(|bounds| rows.count_ones_in_range(bounds[0]..bounds[1]));
+        let matches = create_matches(&rows, self.find_hit_rows(layout, &rows).unwrap_or(all_rows));
+        Ok(RunResult { counts: Some(create_counted_result(counts.collect(), start_times)), matches })
+    }
+
+    /// If hits are ordered by time, the rows and the times from the first of `matches` in that order to the last hit.
+    fn find_hit_rows(&self, layout: &RunLayout, matches: &Bitmap) -> Option<(Range<u32>, TimeRange)> {
+        let last_hit_row = match self.hits.get_order().tie_order {
+            SortOrder::Ascending => matches.iter().nth(self.hits.limit - 1),
+            SortOrder::Descending => matches.iter().nth_back(self.hits.limit - 1),
+        };
+        let start = convert_from_milliseconds(layout.find_millisecond(last_hit_row?));
+        let time_range = self.hits.find_times_up_to(TimeRange { start, end: start });
+        Some((layout.find_row_range(time_range)?, time_range))
     }
 }
 
@@ -460,28 +546,25 @@ fn may_resolve_node(node: &Node) -> bool {
         Node::All(_) | Node::None | Node::Leaf(_) => true,
         Node::Computed(plan) => plan.request.regular_outcome == Some(true),
         Node::Bool(inner) => {
-            inner.min_should_count <= 1 && node.list_positive_children().chain(&inner.must_not).all(may_resolve_node)
+            inner.min_should_count <= 1
+                && node.list_positive_children().chain(&inner.must_not).all(may_resolve_node)
         }
         Node::ConstantScore(_) | Node::Boost(..) | Node::DisMax { .. } => {
             node.list_positive_children().all(may_resolve_node)
         }
-        Node::Fields { selectors, .. } => selectors.iter().all(|selector| {
-            matches!(&selector.fields, SelectedFields::One { source: Source::Columns(_), node, .. } if may_resolve_node(node))
+        Node::Fields { selectors, .. } => selectors.iter().all(|selector| match &selector.fields {
+            SelectedFields::One { source, node, .. } => {
+                matches!(source, Source::Columns(_)) && may_resolve_node(node)
+            }
+            SelectedFields::Pattern(_) => selector.has_words(),
         }),
         _ => false,
     }
 }
 
-/// `deleted_rows` ascend, and `bounds` is not empty.
-fn count_buckets(
-    reader: &IndexReader,
-    mut filter: RowFilter,
-    deleted_rows: Vec<u32>,
-    (mut bounds, start_times): Buckets,
-) -> Result<PartialResult> {
-    filter.intersect_with(reader.invert_filter(RowFilter::from_rows(deleted_rows))?);
-    bounds.push(reader.rows.end);
-    let counts = reader.count_rows(filter, &bounds)?.into_iter().map(u64::from);
+/// `start_times` is empty, or has the start of the bucket of each of `counts`.
+fn create_counted_result(counts: Vec<u32>, start_times: Vec<i64>) -> PartialResult {
+    let counts = counts.into_iter().map(u64::from);
     let mut result = PartialResult { total: counts.clone().sum(), ..PartialResult::default() };
     let mut time_counts: Vec<_> = start_times.into_iter().zip(counts).filter(|bucket| bucket.1 > 0).collect();
     if !time_counts.is_empty() {
@@ -489,5 +572,5 @@ fn count_buckets(
         result.aggregations = vec![PartialAggregation::TimeCounts(time_counts)];
         result.aggregation_bytes = get_list_heap_size(&result.aggregations);
     }
-    Ok(result)
+    result
 }

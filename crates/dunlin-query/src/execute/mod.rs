@@ -43,6 +43,7 @@ use evaluate::{Matches, ScoreMode};
 use group::GroupReader;
 use hits::{HitList, HitReader, Scores};
 use indexed::IndexOutcome;
+pub use indexed::{IndexedRows, RunMatches, RunResult};
 use prune::{GroupPruner, LeafScope, find_id_rows};
 use roaring::RoaringBitmap;
 use rows::Rows;
@@ -82,6 +83,8 @@ pub struct SegmentContext<'a> {
     pub limits: &'a RequestLimits,
     /// The segment's in-memory indexes. They never change a result.
     pub indexes: Option<IndexAccess<'a>>,
+    /// From the indexes of the segment's run, for the same plan and at least `time_range`.
+    pub matching_rows: Option<&'a IndexedRows>,
 }
 
 /// Which chunks a search names when it lacks some. It never changes a result.
@@ -289,7 +292,10 @@ impl SearchPlan {
         });
         let uses_probes = !self.probes.is_empty() && reader.context.summary.filter_chunk_count > 0;
         let mut candidate_groups = None;
-        if !scans_rows && (uses_probes || !self.id_lists.is_empty()) {
+        if !scans_rows
+            && reader.context.matching_rows.is_none_or(|rows| !rows.is_exact)
+            && (uses_probes || !self.id_lists.is_empty())
+        {
             // A word of a counted column, such as a level, is not worth its filter chunk.
             let group = segment.get_group(group_range.start.midpoint(group_range.end - 1), chunks);
             let is_old = !reader.context.read_strategy.is_fetched_elsewhere;

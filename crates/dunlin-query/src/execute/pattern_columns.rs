@@ -1,6 +1,6 @@
 //! Finds the columns of a segment in which a clause on a field pattern can match.
 
-use dunlin_segment::{ColumnInfo, LetterPairs, SegmentReader, ValueType, tokenize};
+use dunlin_segment::{ColumnInfo, ColumnList, LetterPairs, ValueType, tokenize};
 
 use crate::plan::field::Source;
 use crate::plan::node::{BoundField, FieldSelector, Leaf, Node, PatternFields};
@@ -44,16 +44,16 @@ impl FieldSelector {
 }
 
 /// False guarantees that `node` matches no row of `field`.
-fn may_match_field(
+fn may_match_field<'a>(
     node: &Node,
     field: BoundField,
-    segment: &SegmentReader,
+    segment: impl ColumnList<'a>,
     letter_pairs: Option<&LetterPairs>,
 ) -> bool {
     let may_match = |node| may_match_field(node, field, segment, letter_pairs);
     match (node, field.source) {
         (Node::Leaf(leaf), Source::Columns(path)) => {
-            segment.find_columns(path).any(|column| leaf.may_match_column(column, letter_pairs))
+            segment.find_columns(path).into_iter().any(|column| leaf.may_match_column(column, letter_pairs))
         }
         _ if node.is_union_of_children() => node.list_positive_children().any(may_match),
         (Node::Bool(node), _) => node.must.iter().chain(&node.filter).all(may_match),
@@ -63,11 +63,13 @@ fn may_match_field(
 
 impl PatternFields {
     /// The paths of `segment` that the pattern may select, ascending and distinct.
-    pub(super) fn list_paths<'a>(&self, segment: &'a SegmentReader) -> Vec<&'a str> {
+    pub(super) fn list_paths<'a>(&self, segment: impl ColumnList<'a>) -> Vec<&'a str> {
         let get_path = |column: ColumnInfo<'a>| column.path;
         let mut paths: Vec<_> = match &self.matching_paths {
             Some(paths) => paths.iter().flat_map(|path| segment.find_columns(path)).map(get_path).collect(),
-            None => segment.find_columns_with_prefix(self.get_path_prefix()).map(get_path).collect(),
+            None => {
+                segment.find_columns_with_prefix(self.get_path_prefix()).into_iter().map(get_path).collect()
+            }
         };
         paths.dedup();
         paths
@@ -76,7 +78,7 @@ impl PatternFields {
     /// Those of [`Self::list_paths`] with a selected field that may match.
     pub(super) fn list_matching_paths<'a>(
         &self,
-        segment: &'a SegmentReader,
+        segment: impl ColumnList<'a>,
         letter_pairs: Option<&LetterPairs>,
     ) -> Vec<&'a str> {
         let (mut paths, mut fields) = (self.list_paths(segment), Vec::new());

@@ -145,6 +145,7 @@ mod tests {
             read_strategy: ReadStrategy::default(),
             limits: &limits,
             indexes: None,
+            matching_rows: None,
         };
         let list_hit_rows = |is_deletion| {
             let matcher = TermMatcher::from_wildcard("*refused*", false).unwrap().with_substring("absent");

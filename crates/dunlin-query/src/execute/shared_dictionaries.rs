@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use dunlin_core::Result;
 use dunlin_segment::{
-    CodedColumn, ColumnId, ColumnInfo, IndexReader, IndexSource, MAX_INDEXED_ROWS, Shortcut, StringColumn,
+    ColumnCodes, ColumnId, ColumnInfo, IndexReader, IndexSource, MAX_INDEXED_ROWS, Shortcut, StringColumn,
     ValueType,
 };
 
@@ -20,10 +20,10 @@ const SAVED_SCAN_COUNT: u32 = 3;
 
 /// The columns that one search of one segment has looked up, each with its index if there is one.
 #[derive(Default)]
-pub(crate) struct SharedDictionaries([OnceCell<(ColumnId, Option<Arc<CodedColumn>>)>; MAX_COLUMN_COUNT]);
+pub(crate) struct SharedDictionaries([OnceCell<(ColumnId, Option<Arc<ColumnCodes>>)>; MAX_COLUMN_COUNT]);
 
 impl<'a> GroupReader<'a> {
-    fn find_coded_column(&self, column: ColumnInfo) -> Result<Option<Arc<CodedColumn>>> {
+    fn find_coded_column(&self, column: ColumnInfo) -> Result<Option<Arc<ColumnCodes>>> {
         let (group, row_count) = (self.group, self.context.summary.row_count);
         // Up to 256 values take one byte per row, and ids or messages take far more than eight.
         let byte_range = 2 * u64::from(group.get_row_count())..8 * u64::from(group.get_row_count());
@@ -34,7 +34,7 @@ impl<'a> GroupReader<'a> {
             && !group.has_variables(column.id);
         let Some(access) = self.context.indexes.filter(|_| is_useful) else { return Ok(None) };
         let source = IndexSource::Segment(self.segment, self.chunks);
-        IndexReader { access, source, rows: 0..SAVED_SCAN_COUNT * row_count }.find_values(column)
+        IndexReader { access, source, rows: 0..SAVED_SCAN_COUNT * row_count }.find_codes(column)
     }
 
     /// The current group's part of `column`, if the segment has one dictionary for it. Reads no chunk.

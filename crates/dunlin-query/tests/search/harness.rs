@@ -124,6 +124,7 @@ impl Segment {
             std::sync::LazyLock::new(RequestLimits::create_unlimited);
         SegmentContext {
             indexes: None,
+            matching_rows: None,
             limits: &LIMITS,
             time_range: TimeRange::ALL,
             read_strategy: ReadStrategy::default(),

@@ -66,6 +66,7 @@ impl CombinedTasks {
             read_strategy: ReadStrategy::default(),
             limits,
             indexes: None,
+            matching_rows: None,
         };
         let search = || Ok(plan.search_segment(&context, &combined.reader, &combined.segment.bytes)?);
         limits.run_step(StepOptions::default(), search).map(Some)

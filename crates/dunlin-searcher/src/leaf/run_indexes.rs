@@ -4,10 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use dunlin_core::{Result, SegmentSummary};
-use dunlin_query::{PartialResult, SearchPlan};
-use dunlin_segment::{
-    IndexBudget, IndexRank, MissingChunks, ReadResult, RunLayout, RunSegments, SegmentVisitor,
-};
+use dunlin_query::{HitMode, RunResult, SearchPlan};
+use dunlin_segment::{IndexBudget, MissingChunks, ReadResult, RunLayout, RunSegments, SegmentVisitor};
 
 use crate::column_indexes::{BuildMode, IndexedRun};
 use crate::reading::SegmentReads;
@@ -21,12 +19,12 @@ pub(super) struct RunSearch {
     pub plan: Arc<SearchPlan>,
     /// For each deleted row, the position of its member and its row there.
     pub deleted_rows: Vec<(usize, u32)>,
+    pub hit_mode: HitMode,
 }
 
 #[derive(Default)]
 pub(super) struct RunOutcome {
-    /// `None` if the run's members must be searched one by one.
-    pub result: Option<PartialResult>,
+    pub result: RunResult,
     /// Whether [`RunSearch::build_indexes`] would build one.
     pub is_build_due: bool,
 }
@@ -57,15 +55,20 @@ impl RunSearch {
                 let scan_count = run.scan_count.fetch_add(1, Ordering::Relaxed);
                 let is_build_due = (scan_count >= MIN_LAYOUT_SCAN_COUNT
                     || handle.get_access().builds_eagerly)
-                    && handle.may_build(IndexRank::Primary);
-                return Ok(RunOutcome { result: None, is_build_due });
+                    && handle.may_build();
+                return Ok(RunOutcome { result: RunResult::default(), is_build_due });
             }
         };
         let deleted_rows = self.deleted_rows.iter();
         let deleted_rows =
             deleted_rows.filter_map(|&(position, row)| layout.convert_segment_row(position, row));
         let members = &CachedMembers { members: &run.members, reads };
-        let result = self.plan.search_run(handle.get_access(), (layout, members), deleted_rows.collect())?;
+        let result = self.plan.search_run(
+            handle.get_access(),
+            (layout, members),
+            deleted_rows.collect(),
+            self.hit_mode,
+        )?;
         Ok(RunOutcome { result, is_build_due: handle.has_deferred_build() })
     }
 

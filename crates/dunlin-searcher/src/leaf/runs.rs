@@ -1,4 +1,4 @@
-//! Counts the rows of a search's runs, from their cells or their indexes. See `journal/runs.md`.
+//! Counts or finds the matching rows of a search's runs, from their cells or their indexes. See `journal/runs.md`.
 //!
 //! Invariant: each segment's rows are counted once: by its run, or else by its job.
 
@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use dunlin_core::{CpuPriority, ErrorKind, Result, StepOptions};
-use dunlin_query::{HitMode, PartialResult};
+use dunlin_core::{CpuPriority, ErrorKind, HashMap, Result, StepOptions, TimeRange};
+use dunlin_query::{HitMode, IndexedRows, PartialResult, RunMatches, RunResult};
 use dunlin_scheduler::{InlineSlot, Lane};
 use dunlin_segment::Shortcut;
 use futures::future::try_join_all;
@@ -39,13 +39,18 @@ struct RunTasks {
     /// Each has the position of its member and its task index.
     members: Vec<(usize, usize)>,
     role: RunRole,
+    matches: Option<RunMatches>,
 }
+
+/// By task index, a member's matching rows in a time range, outside which it has nothing to add.
+type MemberMatches = HashMap<usize, (IndexedRows, TimeRange)>;
 
 impl Execution<'_> {
     /// Merges the counts and aggregations of the runs that can supply them. Returns the tasks that still need a job.
     pub(super) async fn search_runs(
         &self,
         task_indexes: &[usize],
+        member_matches: &mut MemberMatches,
         slot: &mut InlineSlot<'_>,
     ) -> Result<Vec<(usize, RunRole)>> {
         let (mut runs, mut remaining) = self.group_by_run(task_indexes);
@@ -53,6 +58,8 @@ impl Execution<'_> {
             return Ok(remaining);
         }
         let (environment, mut pool_searches, mut is_slow) = (&self.node.environment, Vec::new(), false);
+        // One run with enough hits spares the later ones in the order of hits the search for theirs.
+        let mut hit_times = TimeRange::ALL;
         for run in &mut runs {
             slot.acquire().await;
             if let Some(result) = self.find_cell(run)? {
@@ -62,7 +69,7 @@ impl Execution<'_> {
                 run.role = RunRole::from_result(&result, self.request.get_hit_limit());
                 continue;
             }
-            let Some(search) = self.create_run_search(run) else { continue };
+            let Some(search) = self.create_run_search(run, hit_times) else { continue };
             if !is_slow {
                 let start_time = environment.get_monotonic_time();
                 let max_duration = limit_inline_duration(self.ticket, MAX_INLINE_RUN_DURATION);
@@ -75,6 +82,9 @@ impl Execution<'_> {
                 is_slow = environment.get_monotonic_time() - start_time > MAX_FAST_RUN_DURATION;
                 if !outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Preempted) {
                     self.finish_run(run, search, outcome)?;
+                    if let ([_], Some(matches)) = (&self.plans[..], &run.matches) {
+                        hit_times = hit_times.intersect(matches.time_range);
+                    }
                     continue;
                 }
             }
@@ -85,9 +95,21 @@ impl Execution<'_> {
             try_join_all(pool_searches.into_iter().map(|(run, search)| self.search_run_on_pool(run, search)))
                 .await?;
         }
-        for RunTasks { members, role, .. } in runs {
-            if role != RunRole::HasNoMatch && (!role.is_counted() || self.request.get_hit_limit() > 0) {
-                remaining.extend(members.into_iter().map(|(_, task_index)| (task_index, role)));
+        for RunTasks { indexed, members, role, matches } in runs {
+            if role == RunRole::HasNoMatch || role.is_counted() && self.request.get_hit_limit() == 0 {
+                continue;
+            }
+            let matches = matches.zip(indexed.get_run().layout.get().and_then(Option::as_ref));
+            for (position, task_index) in members {
+                if let Some((matches, layout)) = &matches {
+                    let is_in_range =
+                        matches.time_range.overlaps(self.tasks[task_index].entry.summary.time_range);
+                    let rows =
+                        is_in_range.then(|| matches.select_segment_rows(layout.get_source_rows(position)));
+                    let Some(Some(rows)) = rows else { continue };
+                    member_matches.insert(task_index, (rows, matches.time_range));
+                }
+                remaining.push((task_index, role));
             }
         }
         remaining.sort_unstable_by_key(|task| task.0);
@@ -126,7 +148,12 @@ impl Execution<'_> {
                 None => {
                     let mut members = Vec::with_capacity(node.config.max_run_segment_count);
                     members.push((position, task_index));
-                    runs.push(RunTasks { indexed: indexed.clone(), members, role: RunRole::None });
+                    runs.push(RunTasks {
+                        indexed: indexed.clone(),
+                        members,
+                        role: RunRole::None,
+                        matches: None,
+                    });
                 }
             }
         });
@@ -147,7 +174,7 @@ impl Execution<'_> {
         (runs, others)
     }
 
-    fn get_run_plan(&self, run: &RunTasks) -> &Arc<dunlin_query::SearchPlan> {
+    fn get_run_plan<'a>(&'a self, run: &RunTasks) -> &'a Arc<dunlin_query::SearchPlan> {
         &self.plans[self.tasks[run.members[0].1].index as usize]
     }
 
@@ -164,21 +191,18 @@ impl Execution<'_> {
         Some(CellKey { tenant: self.ticket.get_tenant(), hash: hasher.digest128() })
     }
 
+    fn find_member_result(&self, run: &RunTasks, task_index: usize) -> Option<Arc<PartialResult>> {
+        let (plan, entry) = (self.get_run_plan(run), &self.tasks[task_index].entry);
+        self.results?.get(&create_result_key(plan, entry, entry.summary.time_range, HitMode::Skip))
+    }
+
     /// Creates the cell if the result cache has the results of all members.
     fn find_cell(&self, run: &RunTasks) -> Result<Option<Arc<PartialResult>>> {
-        let Some((results, key)) = self.results.zip(self.create_cell_key(run)) else { return Ok(None) };
+        let Some(key) = self.create_cell_key(run) else { return Ok(None) };
         if let Some(result) = self.node.cells.get_cell(&key) {
             return Ok(Some(result));
         }
-        let find_result = |&(_, task_index): &(usize, usize)| {
-            let entry = &self.tasks[task_index].entry;
-            results.get(&create_result_key(
-                self.get_run_plan(run),
-                entry,
-                entry.summary.time_range,
-                HitMode::Skip,
-            ))
-        };
+        let find_result = |member: &(usize, usize)| self.find_member_result(run, member.1);
         let Some(parts) = run.members.iter().map(find_result).collect::<Option<Vec<_>>>() else {
             return Ok(None);
         };
@@ -197,8 +221,14 @@ impl Execution<'_> {
     }
 
     /// `None` if indexes cannot answer the plan, or if the deletes are many or invalid. A member's job reports the latter.
-    fn create_run_search(&self, run: &RunTasks) -> Option<RunSearch> {
+    fn create_run_search(&self, run: &mut RunTasks, hit_times: TimeRange) -> Option<RunSearch> {
         let plan = Some(self.get_run_plan(run)).filter(|plan| plan.may_search_runs())?;
+        // A refresh of a dashboard searches only the few members that its time range cuts.
+        let is_cached = |member: &&(usize, usize)| self.find_member_result(run, member.1).is_some();
+        if !plan.has_only_counts() && 2 * run.members.iter().filter(is_cached).count() >= run.members.len() {
+            run.role = RunRole::Uncounted;
+            return None;
+        }
         let deletes = run.members.iter().filter_map(|member| self.tasks[member.1].entry.deletes.as_ref());
         if deletes.map(|deletes| u64::from(deletes.row_count)).sum::<u64>() > MAX_DELETED_ROW_COUNT {
             return None;
@@ -208,7 +238,13 @@ impl Execution<'_> {
             let deletes = decode_deletes(&self.tasks[task_index].entry).ok()?;
             deleted_rows.extend(deletes.iter().flatten().map(|row| (position, row)));
         }
-        Some(RunSearch { indexed: run.indexed.clone(), plan: plan.clone(), deleted_rows })
+        let may_have_hits = |&(_, task_index): &(usize, usize)| {
+            let task = &self.tasks[task_index];
+            hit_times.overlaps(task.entry.summary.time_range)
+                && self.select_hit_mode(task) == Some(HitMode::Collect)
+        };
+        let hit_mode = if run.members.iter().any(may_have_hits) { HitMode::Collect } else { HitMode::Skip };
+        Some(RunSearch { indexed: run.indexed.clone(), plan: plan.clone(), deleted_rows, hit_mode })
     }
 
     async fn search_run_on_pool(&self, run: &mut RunTasks, search: RunSearch) -> Result<()> {
@@ -226,17 +262,23 @@ impl Execution<'_> {
     }
 
     fn finish_run(&self, run: &mut RunTasks, search: RunSearch, outcome: Result<RunOutcome>) -> Result<()> {
-        let RunOutcome { result, is_build_due } = match outcome {
+        let RunOutcome { result: RunResult { counts, matches }, is_build_due } = match outcome {
             // The job of the damaged segment reports it.
             Err(error) if is_segment_failure(&error) => RunOutcome::default(),
             outcome => outcome?,
         };
+        let needs_hits = search.hit_mode == HitMode::Collect;
         if is_build_due {
             self.start_build(search);
         }
-        run.role = RunRole::AwaitsIndexes;
-        let Some(result) = result else { return Ok(()) };
-        run.role = RunRole::from_result(&result, self.request.get_hit_limit());
+        let memory = &self.ticket.limits.memory;
+        run.matches = matches.filter(|matches| memory.grow_by(matches.get_memory_size()).is_ok());
+        run.role = RunRole::Uncounted;
+        let Some(result) = counts else { return Ok(()) };
+        run.role = match needs_hits {
+            true => RunRole::from_result(&result, self.request.get_hit_limit()),
+            false => RunRole::HasNoMatch,
+        };
         self.node.metrics.executed_runs.inc();
         Shortcut::Run.record_use();
         self.merge_result(&result, Duration::ZERO)?;

@@ -239,7 +239,11 @@ impl Fixture {
             5 => create_conjunction(vec![word], vec![user]),
             6 => create_conjunction(vec![errors], vec![word]),
             7 => create_conjunction(vec![create_bound(70)], vec![create_bound(self.draw_number(100))]),
-            _ => user,
+            8 => user,
+            _ => create_conjunction(
+                vec![create_term_query("*", WORDS[self.draw_number(WORDS.len())])],
+                vec![errors],
+            ),
         }
     }
 
@@ -255,9 +259,17 @@ impl Fixture {
             create_range(TIMESTAMP_FIELD, [start, end].map(|time| Some(Literal::from_timestamp(time))));
         let mut call = create_call(&[&self.index]);
         call.request.query =
-            create_conjunction(vec![range, self.draw_query(self.draw_number(9))], Vec::new());
+            create_conjunction(vec![range, self.draw_query(self.draw_number(10))], Vec::new());
         call.request.aggregations = create_aggregations([0, 1, 1, 2, 3][self.draw_number(5)]);
         call.request.size = [0, 5][self.draw_number(2)];
+        let (field, order) = [
+            (TIMESTAMP_FIELD, SortOrder::Descending),
+            (TIMESTAMP_FIELD, SortOrder::Ascending),
+            ("user", SortOrder::Descending),
+        ][self.draw_number(3)];
+        if self.draw_number(2) == 0 {
+            call.request.sort = vec![SortField::new(SortKey::Field(field.to_owned()), order)];
+        }
         if let (SearchTarget::Indexes(targets), 0) = (&mut call.target, self.draw_number(6)) {
             targets[0].filter = Some(self.draw_query(1).into());
         }
@@ -354,6 +366,24 @@ async fn new_values_cost_one_step_per_run_and_repeated_searches_one_cell() {
     }
     // The newest run also supplies the hits, so its members are used one by one.
     assert_eq!(counts[33], [0, 0, 19 + 12]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn runs_name_the_members_that_have_hits_or_rows_to_aggregate() {
+    let mut fixture = Fixture::start(1, SearcherConfig::default()).await;
+    fixture.add_regular_segments(240).await;
+    let mut counts = [0; 2];
+    for user in 0..30 {
+        let query = create_conjunction(
+            vec![fixture.draw_query(1), create_term_query("user", &format_user(user))],
+            Vec::new(),
+        );
+        for (count, aggregation_kind) in counts.iter_mut().zip([1, 2]) {
+            *count = fixture.count_search_steps(query.clone(), aggregation_kind).await[0];
+        }
+    }
+    // About 27 of the 240 segments have a match.
+    assert!(counts.iter().all(|&count| count < 45), "{counts:?} segments were executed");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,11 +1,11 @@
-//! A single-valued column with one dictionary for the whole segment, and a code for each row.
+//! A single-valued column with one dictionary for the whole segment, and either a code for each row or the rows of each code.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use dunlin_core::{HashMap, check_step};
 
-use super::{HeapSize, IndexReader, IndexSource, PackedCodes, RowFilter};
+use super::{CodePostings, HeapSize, IndexReader, IndexSource, PackedCodes, RowFilter};
 use crate::analyzer::{convert_to_str, has_digit};
 use crate::column::{TOKEN_SEPARATOR, WordEncoder};
 use crate::interner::{Interner, StringList, invert_permutation};
@@ -19,8 +19,12 @@ const DICTIONARY_BYTES_PER_ROW: usize = 2;
 const MIN_DICTIONARY_BYTES: usize = 64 << 10;
 const NO_ID: u32 = u32::MAX;
 
-pub struct CodedColumn {
-    pub(super) slot: u16,
+/// For aggregations, which read the code of each row.
+pub type ColumnCodes = CodedColumn<PackedCodes>;
+/// For conditions, which read the rows of some codes.
+pub type IndexedColumn = CodedColumn<CodePostings>;
+
+pub struct CodedColumn<Rows> {
     /// Ascending values or token sequences. Empty for numbers.
     strings: StringList,
     /// The boundaries of `strings`, as a [`StringTable`] has them.
@@ -28,12 +32,10 @@ pub struct CodedColumn {
     /// Ascending results of `encode_number`.
     numbers: Vec<u64>,
     value_type: ValueType,
-    /// By row. The code after the dictionary's last means that the row has no value.
-    pub(super) codes: PackedCodes,
+    /// The code after the dictionary's last means that the row has no value.
+    pub(super) rows: Rows,
     /// For each code and the one after the last, the number of rows with a lower code.
     row_counts_below: Vec<u32>,
-    /// The most frequent code, if it has over a third of the rows.
-    pub(super) dominant_code: Option<u32>,
 }
 
 /// Preserves the order of the numbers of one type.
@@ -143,9 +145,9 @@ fn is_within_size_limit(interner: &Interner, reader: &IndexReader) -> bool {
         <= MIN_DICTIONARY_BYTES + DICTIONARY_BYTES_PER_ROW * reader.get_row_count() as usize
 }
 
-impl CodedColumn {
+impl ColumnCodes {
     /// `order` lists the ids of `row_ids` by their code. The dictionary is left empty.
-    fn from_ids((source, slot): (IndexSource, u16), row_ids: RowIds, order: &[u32]) -> Self {
+    fn from_ids(source: IndexSource, row_ids: RowIds, order: &[u32]) -> Self {
         let RowIds { id_indexes, ids: mut codes_by_index, row_counts, .. } = row_ids;
         let (codes_by_id, entry_count) = (invert_permutation(order), order.len() as u32);
         let convert_id = |id: u32| codes_by_id.get(id as usize).copied().unwrap_or(entry_count);
@@ -158,7 +160,7 @@ impl CodedColumn {
         let convert_index =
             move |index: u32| codes_by_index.get(index as usize).copied().unwrap_or(entry_count);
         let counts = (id_indexes.len(), entry_count + 1);
-        let codes = match source {
+        let rows = match source {
             IndexSource::Segment(..) => {
                 PackedCodes::from_parts([(0, &id_indexes[..])].into_iter(), counts, convert_index)
             }
@@ -166,19 +168,15 @@ impl CodedColumn {
                 PackedCodes::from_parts(layout.split_values(&id_indexes), counts, convert_index)
             }
         };
-        let frequent = (0..).zip(&row_counts_below[1..]).max_by_key(|(_, row_count)| **row_count);
-        let dominant_code = frequent
-            .filter(|(_, row_count)| **row_count as usize > id_indexes.len() / 3)
-            .map(|(code, _)| code);
         (1..row_counts_below.len()).for_each(|code| row_counts_below[code] += row_counts_below[code - 1]);
         let (strings, string_offsets, numbers) = Default::default();
         let value_type = ValueType::String;
-        Self { slot, strings, string_offsets, numbers, value_type, codes, row_counts_below, dominant_code }
+        Self { strings, string_offsets, numbers, value_type, rows, row_counts_below }
     }
 
-    fn from_strings(target: (IndexSource, u16), row_ids: RowIds, strings: &StringList) -> Self {
+    fn from_strings(source: IndexSource, row_ids: RowIds, strings: &StringList) -> Self {
         let order = strings.sort_ids();
-        let mut column = Self::from_ids(target, row_ids, &order);
+        let mut column = Self::from_ids(source, row_ids, &order);
         column.strings.bytes.reserve_exact(strings.bytes.len());
         column.string_offsets.reserve_exact(4 * order.len() + 4);
         column.string_offsets.extend([0; 4]);
@@ -190,13 +188,9 @@ impl CodedColumn {
         column
     }
 
-    pub(super) fn from_values(
-        reader: &IndexReader,
-        column: ColumnInfo,
-        slot: u16,
-    ) -> ReadResult<Option<Self>> {
+    pub(super) fn from_values(reader: &IndexReader, column: ColumnInfo) -> ReadResult<Option<Self>> {
         if column.value_type != ValueType::String {
-            return Self::from_numbers(reader, column, slot);
+            return Self::from_numbers(reader, column);
         }
         let (mut interner, mut buffer) = (Interner::default(), Vec::new());
         let row_ids = RowIds::collect_groups(reader, column, |rows, group, id| {
@@ -208,10 +202,10 @@ impl CodedColumn {
                 }) && is_within_size_limit(&interner, reader)
             }))
         })?;
-        Ok(row_ids.map(|row_ids| Self::from_strings((reader.source, slot), row_ids, &interner.strings)))
+        Ok(row_ids.map(|row_ids| Self::from_strings(reader.source, row_ids, &interner.strings)))
     }
 
-    fn from_numbers(reader: &IndexReader, column: ColumnInfo, slot: u16) -> ReadResult<Option<Self>> {
+    fn from_numbers(reader: &IndexReader, column: ColumnInfo) -> ReadResult<Option<Self>> {
         let mut ids = HashMap::<u64, u32>::default();
         let row_ids = RowIds::collect_groups(reader, column, |rows, group, id| {
             Ok(group.read_numbers(id)?.is_none_or(|numbers| {
@@ -232,19 +226,11 @@ impl CodedColumn {
             let mut entries = Vec::from_iter(ids);
             entries.sort_unstable_by_key(|entry| entry.0);
             let (numbers, order): (_, Vec<_>) = entries.into_iter().unzip();
-            Self {
-                numbers,
-                value_type: column.value_type,
-                ..Self::from_ids((reader.source, slot), row_ids, &order)
-            }
+            Self { numbers, value_type: column.value_type, ..Self::from_ids(reader.source, row_ids, &order) }
         }))
     }
 
-    pub(super) fn from_words(
-        reader: &IndexReader,
-        column: ColumnInfo,
-        slot: u16,
-    ) -> ReadResult<Option<Self>> {
+    pub(super) fn from_words(reader: &IndexReader, column: ColumnInfo) -> ReadResult<Option<Self>> {
         let (mut interner, mut codes) = (Interner::default(), Vec::new());
         let row_ids = RowIds::collect_groups(reader, column, |rows, group, id| {
             Ok(group.read_strings_without_variables(id)?.is_none_or(|strings| {
@@ -257,16 +243,13 @@ impl CodedColumn {
                     && is_within_size_limit(&interner, reader)
             }))
         })?;
-        Ok(row_ids.map(|row_ids| Self::from_strings((reader.source, slot), row_ids, &interner.strings)))
+        Ok(row_ids.map(|row_ids| Self::from_strings(reader.source, row_ids, &interner.strings)))
     }
 
-    /// The dictionary's entries, and one for the rows without a value.
-    pub fn get_code_count(&self) -> u32 {
-        self.row_counts_below.len() as u32 - 1
-    }
-
-    pub(super) fn count_rows(&self, codes: &Range<u32>) -> u32 {
-        self.row_counts_below[codes.end as usize] - self.row_counts_below[codes.start as usize]
+    pub(super) fn into_postings(self) -> dunlin_core::Result<IndexedColumn> {
+        let rows = CodePostings::build(&self, self.value_type != ValueType::String)?;
+        let Self { strings, numbers, value_type, row_counts_below, .. } = self;
+        Ok(CodedColumn { strings, string_offsets: Vec::new(), numbers, value_type, rows, row_counts_below })
     }
 
     /// For the values of a string column: `rows` as a column with the whole dictionary. `None` if any row lacks a value.
@@ -280,9 +263,26 @@ impl CodedColumn {
         let table =
             StringTable { offsets, padded_bytes: &self.strings.bytes, byte_count: self.strings.bytes.len() };
         (entry_count > 0 && self.count_rows(&(entry_count..entry_count + 1)) == 0)
-            .then(|| StringColumn::from_sorted_table(table, self.codes.get_array().slice(rows)))
+            .then(|| StringColumn::from_sorted_table(table, self.rows.get_array().slice(rows)))
+    }
+}
+
+impl<Rows> CodedColumn<Rows> {
+    /// The dictionary's entries, and one for the rows without a value.
+    pub fn get_code_count(&self) -> u32 {
+        self.row_counts_below.len() as u32 - 1
     }
 
+    pub(super) fn count_rows(&self, codes: &Range<u32>) -> u32 {
+        self.row_counts_below[codes.end as usize] - self.row_counts_below[codes.start as usize]
+    }
+
+    pub(super) fn get_row_count(&self) -> u32 {
+        self.row_counts_below[self.row_counts_below.len() - 1]
+    }
+}
+
+impl IndexedColumn {
     /// For the values of a string column: those equal to `text`.
     pub fn select_string(self: Arc<Self>, text: &str) -> RowFilter {
         let (strings, text) = (&self.strings, text.as_bytes());
@@ -342,12 +342,12 @@ impl CodedColumn {
     }
 }
 
-impl HeapSize for CodedColumn {
+impl<Rows: HeapSize> HeapSize for CodedColumn<Rows> {
     fn get_heap_size(&self) -> usize {
         self.strings.bytes.capacity()
             + 8 * (self.strings.len() as usize + self.numbers.capacity())
             + self.string_offsets.capacity()
-            + self.codes.get_heap_size()
+            + self.rows.get_heap_size()
             + size_of_val(&self.row_counts_below[..])
     }
 }

@@ -1,13 +1,14 @@
 //! Postings without a dictionary, for a column with many distinct values: rows by the hash of their value.
 //!
-//! Invariant: a look-up compares each candidate's stored value, so a hash collision never changes a result.
+//! Invariant: a look-up compares each candidate's stored value, unless the values are integers in a range that the stored
+//! bits of their hashes tell apart. So a hash collision never changes a result.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use dunlin_core::check_step;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{HeapSize, IndexReader, MAX_INDEXED_ROWS};
+use super::{HeapSize, IndexReader, IndexSource, MAX_INDEXED_ROWS};
 use crate::{ColumnInfo, ReadResult, RowGroup};
 
 const ROW_MASK: u32 = MAX_INDEXED_ROWS - 1;
@@ -22,25 +23,34 @@ pub enum ExactValue<'a> {
     String(&'a str),
 }
 
-impl ExactValue<'_> {
-    fn compute_hash(self) -> u32 {
-        match self {
-            Self::Integer(integer) => hash_integer(integer),
-            Self::String(text) => xxh3_64(text.as_bytes()) as u32,
-        }
-    }
-}
-
 pub(super) struct HashedPostings {
     /// Into `entries`, for each bucket and the end. The high bits of a hash select the bucket.
     starts: Vec<u32>,
     /// The low bits of a hash, then the source row. Those ascend within a bucket.
     entries: Vec<u32>,
+    /// Set if no two integers of this range, which has all values, share a bucket and low bits. `entries` then have rows in
+    /// place of source rows.
+    exact_range: Option<RangeInclusive<i64>>,
 }
 
 #[inline(always)]
-fn hash_integer(integer: i64) -> u32 {
-    ((integer as u64 ^ integer as u64 >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
+fn fold_integer(integer: i64) -> u32 {
+    (integer as u64 ^ (integer as u64 >> 32).wrapping_mul(0x9e37_79b9)) as u32
+}
+
+/// The bits of a hash that a bucket and an entry hold together.
+fn count_stored_bits(bucket_count: usize) -> u32 {
+    bucket_count.ilog2() + (32 - ROW_BITS)
+}
+
+/// `folded` is a result of `fold_integer`. With `is_exact`, the stored bits are a permutation of its lowest bits.
+#[inline(always)]
+fn hash_integer(folded: u32, bucket_count: usize, is_exact: bool) -> u32 {
+    if !is_exact {
+        return (u64::from(folded).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
+    }
+    let (bits, low_mask) = (folded.wrapping_mul(0x9e37_79b9), u32::MAX >> ROW_BITS);
+    (bits & !low_mask) << (32 - count_stored_bits(bucket_count)) | bits & low_mask
 }
 
 #[inline(always)]
@@ -53,11 +63,14 @@ impl HashedPostings {
     pub fn build(reader: &IndexReader, column: ColumnInfo) -> ReadResult<Option<Self>> {
         let row_count = reader.get_row_count() as usize;
         let (mut hashes, mut rows) = (Vec::with_capacity(row_count), Vec::with_capacity(row_count));
-        let mut buffer = Vec::new();
+        let (mut buffer, mut min, mut max) = (Vec::new(), i64::MAX, i64::MIN);
         let visit_group = |group: RowGroup<'_>, first_row: u32, column| {
             let value_index = if let Some(numbers) = group.read_numbers(column)? {
-                hashes
-                    .extend((0..numbers.get_keys().len()).map(|index| hash_integer(numbers.get_i64(index))));
+                hashes.extend((0..numbers.get_keys().len()).map(|index| {
+                    let integer = numbers.get_i64(index);
+                    (min, max) = (min.min(integer), max.max(integer));
+                    fold_integer(integer)
+                }));
                 *numbers.get_value_index()
             } else if let Some(strings) = group.read_strings(column)? {
                 let hash_entry = |ordinal| xxh3_64(strings.get_entry_bytes(ordinal, &mut buffer)) as u32;
@@ -83,6 +96,14 @@ impl HashedPostings {
             return Ok(None);
         }
         let bucket_count = (rows.len() as u32).div_ceil(MAX_ROWS_PER_BUCKET).next_power_of_two() as usize;
+        let is_exact =
+            min <= max && min >> 32 == max >> 32 && (max - min) >> count_stored_bits(bucket_count) == 0;
+        if min <= max {
+            hashes.iter_mut().for_each(|hash| *hash = hash_integer(*hash, bucket_count, is_exact));
+        }
+        if let (true, IndexSource::Run(layout, _)) = (is_exact, reader.source) {
+            layout.convert_source_rows(&mut rows);
+        }
         let mut starts = vec![0_u32; bucket_count + 1];
         hashes.iter().for_each(|&hash| starts[find_bucket(hash, bucket_count)] += 1);
         (1..starts.len()).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
@@ -92,7 +113,16 @@ impl HashedPostings {
             *start -= 1;
             entries[*start as usize] = hash << ROW_BITS | row;
         }
-        Ok(Some(Self { starts, entries }))
+        Ok(Some(Self { starts, entries, exact_range: is_exact.then_some(min..=max) }))
+    }
+
+    fn compute_hash(&self, value: ExactValue) -> u32 {
+        match value {
+            ExactValue::Integer(integer) => {
+                hash_integer(fold_integer(integer), self.starts.len() - 1, self.exact_range.is_some())
+            }
+            ExactValue::String(text) => xxh3_64(text.as_bytes()) as u32,
+        }
     }
 
     fn get_bucket(&self, hash: u32) -> &[u32] {
@@ -103,7 +133,7 @@ impl HashedPostings {
     /// Whether comparing the candidates of `value` would cost more than a scan.
     pub fn is_frequent(&self, value: ExactValue) -> bool {
         let max_count = 4 * MAX_ROWS_PER_BUCKET as usize + self.entries.len() / SCANNED_ROWS_PER_CANDIDATE;
-        self.get_bucket(value.compute_hash()).len() > max_count
+        self.exact_range.is_none() && self.get_bucket(self.compute_hash(value)).len() > max_count
     }
 
     /// Those of `reader.rows` that have `value`, ascending.
@@ -113,9 +143,16 @@ impl HashedPostings {
         column: ColumnInfo,
         value: ExactValue,
     ) -> ReadResult<Vec<u32>> {
-        let hash = value.compute_hash();
+        let hash = self.compute_hash(value);
         let entries = self.get_bucket(hash).iter();
         let candidates = entries.filter(|&entry| entry & !ROW_MASK == hash << ROW_BITS);
+        if let Some(range) = &self.exact_range {
+            let is_in_range = matches!(value, ExactValue::Integer(integer) if range.contains(&integer));
+            let rows = candidates.map(|entry| entry & ROW_MASK);
+            let mut rows = Vec::from_iter(rows.filter(|row| is_in_range && reader.rows.contains(row)));
+            rows.sort();
+            return Ok(rows);
+        }
         let convert_entry = |entry| (entry & ROW_MASK, reader.source.convert_source_row(entry & ROW_MASK));
         // Each has its source row and its row.
         let candidates: Vec<_> =

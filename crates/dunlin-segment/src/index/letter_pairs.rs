@@ -1,4 +1,4 @@
-//! Which pairs of adjacent letters occur in each string column of a segment.
+//! Which pairs of adjacent letters occur in each string column of a segment or a run.
 //!
 //! Most columns hold identifiers or a few names, so this rules them out for a word that names no field.
 //!
@@ -6,9 +6,9 @@
 
 use dunlin_core::check_step;
 
-use super::HeapSize;
+use super::{ColumnList, HeapSize, IndexSource};
 use crate::analyzer::has_digit;
-use crate::{ChunkSource, ColumnId, ReadResult, SegmentReader, ValueType};
+use crate::{ColumnId, ReadResult, RowGroup, ValueType};
 
 const LETTER_COUNT: usize = 26;
 /// A segment with more columns has no letter pairs.
@@ -49,9 +49,9 @@ fn add_pairs(text: &[u8], pairs: &mut PairSet) {
 }
 
 impl LetterPairs {
-    pub(super) fn build(segment: &SegmentReader, chunks: &dyn ChunkSource) -> ReadResult<Option<Self>> {
+    pub(super) fn build(source: IndexSource) -> ReadResult<Option<Self>> {
         let mut sets = Vec::new();
-        for column in segment.list_columns() {
+        for column in source.find_columns_with_prefix("") {
             let column_index = column.id.0 as usize;
             if column_index >= MAX_COLUMN_COUNT {
                 return Ok(None);
@@ -59,13 +59,17 @@ impl LetterPairs {
             // The ids of the listed columns ascend with gaps. An unlisted column excludes no token.
             sets.resize(column_index, [u32::MAX; LETTER_COUNT]);
             let mut pairs = PairSet::default();
-            for index in (0..segment.get_group_count()).filter(|_| column.value_type == ValueType::String) {
-                let strings = segment.get_group(index, chunks).read_strings_without_variables(column.id)?;
+            let add_group = |group: RowGroup<'_>, _, id| {
+                let strings = group.read_strings_without_variables(id)?;
                 match strings.as_ref().map(|strings| strings.get_word_text()) {
                     Some(Some(text)) => check_step(text.len()).map(|()| add_pairs(text, &mut pairs))?,
                     Some(None) => pairs.fill(u32::MAX),
                     None => {}
                 }
+                Ok(true)
+            };
+            if column.value_type == ValueType::String {
+                source.visit_groups(column, |_| true, add_group)?;
             }
             sets.push(pairs);
         }

@@ -10,7 +10,8 @@ use dunlin_core::{TimeRange, check_step, convert_from_milliseconds, convert_to_m
 
 use super::MAX_INDEXED_ROWS;
 use super::source::ColumnStatistics;
-use crate::{ChunkSource, ColumnId, ColumnInfo, ReadResult, SegmentReader, ValueType};
+use crate::packed::find_partition_point_near;
+use crate::{Bitmap, ChunkSource, ColumnId, ColumnInfo, ReadResult, SegmentReader, ValueType};
 
 /// The mean number of instants between two entries of `RunLayout::instant_starts`.
 const INSTANTS_PER_START: usize = 16;
@@ -50,6 +51,8 @@ pub struct RunLayout {
     segment_starts: Vec<u32>,
     /// Ascending by source row. The last one is empty.
     spans: Vec<Span>,
+    /// The indexes of `spans`, ascending by row.
+    span_order: Vec<u32>,
     start_millisecond: i64,
     /// Ascending, and not empty.
     instants: Vec<Instant>,
@@ -127,6 +130,8 @@ impl RunLayout {
         spans.push(Span { source_row: row_count, row: row_count });
         spans.sort_unstable_by_key(|span| span.source_row);
         spans.shrink_to_fit();
+        let mut span_order = Vec::from_iter(0..spans.len() as u32);
+        span_order.sort_by_key(|&index| spans[index as usize].row);
         instants.shrink_to_fit();
         let offset_shift = (max_offset / instants.len().div_ceil(INSTANTS_PER_START) as u32).max(1).ilog2();
         let mut instant_starts = vec![0; (max_offset >> offset_shift) as usize + 2];
@@ -139,6 +144,7 @@ impl RunLayout {
         Ok(Some(Self {
             segment_starts,
             spans,
+            span_order,
             start_millisecond,
             instants,
             instant_starts,
@@ -151,6 +157,7 @@ impl RunLayout {
         size_of::<Self>()
             + size_of_val(&self.segment_starts[..])
             + size_of_val(&self.spans[..])
+            + size_of_val(&self.span_order[..])
             + size_of_val(&self.instants[..])
             + size_of_val(&self.instant_starts[..])
             + self.columns.iter().map(|column| size_of::<RunColumn>() + column.path.len()).sum::<usize>()
@@ -191,7 +198,7 @@ impl RunLayout {
         (row < source_rows.len() as u32).then(|| self.convert_source_row(source_rows.start + row))
     }
 
-    pub(super) fn get_source_rows(&self, position: usize) -> Range<u32> {
+    pub fn get_source_rows(&self, position: usize) -> Range<u32> {
         self.segment_starts[position]..self.segment_starts[position + 1]
     }
 
@@ -200,16 +207,66 @@ impl RunLayout {
         span.row + (source_row - span.source_row)
     }
 
+    /// Replaces each of the ascending `source_rows` with its row.
+    pub(super) fn convert_source_rows(&self, source_rows: &mut [u32]) {
+        let mut index = 0;
+        for row in source_rows {
+            while self.spans[index + 1].source_row <= *row {
+                index += 1;
+            }
+            *row = self.spans[index].row + (*row - self.spans[index].source_row);
+        }
+    }
+
+    /// The millisecond of `row`.
+    pub fn find_millisecond(&self, row: u32) -> i64 {
+        let index = self.instants.partition_point(|instant| instant.first_row <= row) - 1;
+        self.start_millisecond + i64::from(self.instants[index].offset)
+    }
+
+    /// A bit for each source row, which is set if `rows` has its row and that is in `range`.
+    pub fn convert_to_source_rows(&self, rows: &Bitmap, range: Range<u32>) -> Bitmap {
+        let (words, mut source_words) = (rows.as_words(), vec![0_u64; rows.as_words().len() + 1]);
+        let get_span = |order_index: u32| self.spans[self.span_order[order_index as usize] as usize];
+        let (mut order_index, mut row) = (0, range.start);
+        while row < range.end {
+            let bits = words[row as usize / 64] >> (row % 64);
+            if bits & 1 == 0 {
+                row += bits.trailing_zeros().min(64 - row % 64);
+                continue;
+            }
+            let order_indexes = order_index..self.span_order.len() as u32;
+            order_index =
+                find_partition_point_near(order_indexes, order_index + 1, |index| get_span(index).row <= row)
+                    - 1;
+            let (span, end) = (get_span(order_index), get_span(order_index + 1).row.min(range.end));
+            while row < end {
+                let (length, source_row) =
+                    ((end - row).min(64 - row % 64), span.source_row + (row - span.row));
+                let bits = words[row as usize / 64] >> (row % 64) & u64::MAX >> (64 - length);
+                let shifted_bits = u128::from(bits) << (source_row % 64);
+                source_words[source_row as usize / 64] |= shifted_bits as u64;
+                source_words[source_row as usize / 64 + 1] |= (shifted_bits >> 64) as u64;
+                row += length;
+            }
+        }
+        Bitmap::from_words(source_words, rows.len())
+    }
+
     /// Splits `values`, which has an element for each source row, into parts of consecutive rows, each with its first row.
     pub(super) fn split_values<'a>(&self, values: &'a [u32]) -> impl Iterator<Item = (u32, &'a [u32])> {
         let spans = self.spans.windows(2);
         spans.map(|spans| (spans[0].row, &values[spans[0].source_row as usize..spans[1].source_row as usize]))
     }
 
-    pub(super) fn find_columns<'a>(&'a self, path: &str) -> impl Iterator<Item = ColumnInfo<'a>> {
+    /// The columns whose path is at least `path`.
+    pub(super) fn list_columns_from<'a>(
+        &'a self,
+        path: &str,
+    ) -> impl Iterator<Item = ColumnInfo<'a>> + use<'a> {
         let start = self.columns.partition_point(|column| &*column.path < path);
         let columns = (start as u32..).zip(&self.columns[start..]);
-        columns.take_while(move |(_, column)| &*column.path == path).map(|(index, column)| ColumnInfo {
+        columns.map(|(index, column)| ColumnInfo {
             id: ColumnId(index),
             path: &column.path,
             value_type: column.value_type,

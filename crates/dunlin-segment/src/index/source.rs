@@ -43,19 +43,49 @@ impl ColumnStatistics {
     }
 }
 
-impl<'a> IndexSource<'a> {
+/// The columns of a segment or a run, sorted by (path, type).
+pub trait ColumnList<'a>: Copy {
+    /// The columns at exactly `path`, one per type.
+    fn find_columns(self, path: &str) -> SmallVec<[ColumnInfo<'a>; 2]>;
+    fn find_columns_with_prefix(self, prefix: &str) -> Vec<ColumnInfo<'a>>;
+}
+
+impl<'a> ColumnList<'a> for &'a SegmentReader {
+    fn find_columns(self, path: &str) -> SmallVec<[ColumnInfo<'a>; 2]> {
+        SegmentReader::find_columns(self, path).collect()
+    }
+
+    fn find_columns_with_prefix(self, prefix: &str) -> Vec<ColumnInfo<'a>> {
+        SegmentReader::find_columns_with_prefix(self, prefix).collect()
+    }
+}
+
+impl<'a> ColumnList<'a> for IndexSource<'a> {
+    fn find_columns(self, path: &str) -> SmallVec<[ColumnInfo<'a>; 2]> {
+        match self {
+            Self::Segment(segment, _) => segment.find_columns(path).collect(),
+            Self::Run(layout, _) => {
+                layout.list_columns_from(path).take_while(|column| column.path == path).collect()
+            }
+        }
+    }
+
+    fn find_columns_with_prefix(self, prefix: &str) -> Vec<ColumnInfo<'a>> {
+        match self {
+            Self::Segment(segment, _) => segment.find_columns_with_prefix(prefix).collect(),
+            Self::Run(layout, _) => layout
+                .list_columns_from(prefix)
+                .take_while(|column| column.path.starts_with(prefix))
+                .collect(),
+        }
+    }
+}
+
+impl IndexSource<'_> {
     pub fn get_row_count(self) -> u32 {
         match self {
             Self::Segment(segment, _) => segment.get_summary().row_count,
             Self::Run(layout, _) => layout.get_row_count(),
-        }
-    }
-
-    /// The columns at exactly `path`, one per type.
-    pub fn find_columns(self, path: &str) -> SmallVec<[ColumnInfo<'a>; 2]> {
-        match self {
-            Self::Segment(segment, _) => segment.find_columns(path).collect(),
-            Self::Run(layout, _) => layout.find_columns(path).collect(),
         }
     }
 
