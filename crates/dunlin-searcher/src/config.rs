@@ -47,8 +47,8 @@ pub struct SearcherConfig {
     pub max_run_segment_count: usize,
     /// What the caches above hold beyond this, together, is taken from the memory cache of segment bytes.
     pub derived_allowance_bytes: u64,
-    /// The replicas of a shard unit with up to this many rows of the last hour also serve its fetches. A higher
-    /// value saves RPCs, but every replica then caches every column. See `journal/assigned-replicas.md`.
+    /// An index with up to this many rows of the last hour on a shard stays in its range until it is often searched, and its
+    /// replicas also serve its fetches. A higher value saves RPCs, but enlarges ranges. See `journal/unit-sizes.md`.
     pub max_local_rows_per_core: u64,
     /// A shard unit holds at most this many of the newest rows, and fewer if the memory cache is small. Earlier ones
     /// are searched on their homes. See `journal/unit-sizes.md`.

@@ -23,8 +23,8 @@ use crate::SearcherConfig;
 
 /// Bounds the entries that slots take in the assignment table.
 const SLOT_COUNT: u64 = 2_048;
-/// An index leaves its range above this share of `max_local_rows_per_core`.
-const RANGE_ROW_DIVISOR: u64 = 3;
+/// A range of 50 indexes fits in a cache, if each has at most a row for this many of its bytes.
+const CACHE_BYTES_PER_RANGE_ROW: u64 = 4_096;
 /// Searches read about 35 bytes of a row, so a shard unit fills up to 55% of a cache.
 const CACHE_BYTES_PER_UNIT_ROW: u64 = 64;
 /// The shard units of one index have at most a row for this many bytes of the tier's caches. They repeat what homes hold,
@@ -154,11 +154,11 @@ impl<'a> PlacementRules<'a> {
         }
         // Larger homes save calls, but a cache must hold several.
         let home_rows = config.partition_rows.saturating_mul(self.core_count.saturating_sub(1).isqrt() + 1);
-        let unit = match row_count > max_local_rows / RANGE_ROW_DIVISOR {
+        let is_large_index = row_count > max_local_rows || unit_start > recent_start;
+        let unit = match is_large_index || row_count > self.cache_bytes / CACHE_BYTES_PER_RANGE_ROW {
             true => compute_shard_unit(uuid, shard),
             false => find_unit(table, index, shard),
         };
-        let fetches_from_homes = row_count > max_local_rows || unit_start > recent_start;
         move |summary| {
             let is_large = summary.row_count >= config.min_distributed_segment_rows;
             let compute_home = || {
@@ -172,7 +172,7 @@ impl<'a> PlacementRules<'a> {
                 };
                 return SegmentPlacement { unit, fetch_unit: None };
             }
-            SegmentPlacement { unit, fetch_unit: (is_large && fetches_from_homes).then(compute_home) }
+            SegmentPlacement { unit, fetch_unit: (is_large && is_large_index).then(compute_home) }
         }
     }
 }
@@ -330,9 +330,13 @@ mod tests {
     #[test]
     fn shard_unit_holds_the_newest_rows_of_a_large_index_whatever_the_length_of_the_view() {
         let shard_unit = compute_shard_unit(create_index("logs").uuid, ShardId(1));
-        for (row_count, expected_count, is_fetched_elsewhere) in
-            [(1_000, 0, false), (4_000, 200, false), (50_000, 20, true), (200_000, 5, true)]
-        {
+        for (row_count, expected_count, is_fetched_elsewhere) in [
+            (1_000, 0, false),
+            (4_000, 0, false),
+            (6_000, 200, false),
+            (50_000, 20, true),
+            (200_000, 5, true),
+        ] {
             let placements = place_segments(200, row_count);
             assert_eq!(
                 placements.iter().filter(|placement| placement.unit == shard_unit).count(),

@@ -11,7 +11,7 @@ fn count_nonzero(values: Vec<u64>) -> usize {
 
 #[tokio::test(start_paused = true)]
 async fn small_indexes_of_a_range_run_on_one_searcher() {
-    for (max_local_rows_per_core, expected_node_count) in [(300_000, 1), (200, 6)] {
+    for (max_local_rows_per_core, expected_node_count) in [(300_000, 1), (99, 6)] {
         let mut cluster =
             TestCluster::start(6, SearcherConfig { max_local_rows_per_core, ..SearcherConfig::default() })
                 .await;
