@@ -540,6 +540,13 @@ fn compile_scalars(predicate: &Predicate, options: ValueOptions) -> Node {
     create_values_node(&Conversion::Scalars.apply_options(options), ranges)
 }
 
+/// Numbers sort after booleans, so a range without an upper bound ends at `true`.
+fn compile_boolean_range(lower: &Option<RangeBound>, upper: &Option<RangeBound>) -> Node {
+    let Ok((lower, upper)) = read_range(&Conversion::Scalars, lower, upper) else { return Node::None };
+    let upper = if upper == Bound::Unbounded { Bound::Included(Value::Boolean(true)) } else { upper };
+    create_values_node(&Conversion::Scalars, vec![(lower, upper)])
+}
+
 /// Equality of the source text of numbers and booleans with the literals that spell one.
 fn compile_scalar_texts(predicate: &Predicate) -> Node {
     let literals = list_equal_values(predicate).unwrap_or_default().iter();
@@ -810,7 +817,7 @@ fn compile_undeclared(
                 ]))
             }
             Err(_) if has_text_dates => {
-                let booleans = compile_range(Conversion::Scalars).unwrap_or(Node::None);
+                let booleans = compile_boolean_range(lower, upper);
                 Ok(Node::create_union(vec![compile_strings()?, booleans]))
             }
             Ok(numbers) => Ok(Node::create_union(vec![
@@ -843,10 +850,7 @@ fn compile_undeclared(
                             }
                         }
                     };
-                    Ok(Node::create_union(vec![
-                        strings,
-                        compile_range(Conversion::Scalars).unwrap_or(Node::None),
-                    ]))
+                    Ok(Node::create_union(vec![strings, compile_boolean_range(lower, upper)]))
                 }
                 Ok(dates) if has_keyword_strings && list_bounds(predicate).all(Literal::is_date_prefix) => {
                     let range = read_range(&KEYWORD, lower, upper)?;

@@ -489,3 +489,25 @@ fn ranked_search_skips_only_groups_without_a_hit() {
         }
     }
 }
+
+#[test]
+fn open_range_of_booleans_matches_no_number() {
+    let sources = [json!({"flag": 7}), json!({"flag": true}), json!({"flag": false}), json!({"flag": 0.5})];
+    let documents = Vec::from_iter(
+        (1..).zip(&sources).map(|(sequence, source)| Document::new(START_TIME, 0, sequence, source)),
+    );
+    let segments = [Segment::build(0, &Mapping::default(), documents.iter().collect(), Default::default())];
+    for (text, is_inclusive, expected) in
+        [("true", false, 0), ("true", true, 1), ("false", false, 1), ("false", true, 2)]
+    {
+        let lower = Some(RangeBound { value: Literal::from_text(text), is_inclusive, is_normalized: false });
+        let request = SearchRequest {
+            query: Query::from_predicate("flag", Predicate::Range { lower, upper: None }),
+            ..SearchRequest::default()
+        };
+        for mut access in [Access::Plain, Access::RowScan] {
+            let result = run_search(&request, &Mapping::default(), &segments, &mut access).unwrap();
+            assert_eq!(result.total.unwrap().value, expected, "{text}, is_inclusive {is_inclusive}");
+        }
+    }
+}
