@@ -4,23 +4,27 @@
 //!
 //! Invariant: the estimate is a function of the set of hashes, not of the order of additions and merges.
 
+use bytes::Bytes;
 use multiversion::multiversion;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 /// Elasticsearch's default `precision_threshold`.
 const MAX_EXACT_COUNT: usize = 3_000;
 /// The standard error is `1.04 / sqrt(2^14)`, or 0.8%.
 const INDEX_BITS: u32 = 14;
 const REGISTER_COUNT: usize = 1 << INDEX_BITS;
+const MAX_RANK: u8 = 65 - INDEX_BITS as u8;
 /// A set exceeds [`MAX_EXACT_COUNT`] by at most this many hashes before it becomes registers.
 const INSERTED_BLOCK_LENGTH: usize = 1_024;
 /// While most hashes are new, a sketch lists up to this many for each one of its set.
 const PENDING_HASHES_PER_MEMBER: usize = 16;
+const EMPTY_SLOT: u16 = u16::MAX;
 const MIN_PENDING_LIMIT: usize = 64;
 /// This many mostly distinct hashes prove that registers are needed.
 const MAX_PENDING_LIMIT: usize = 8_192;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "EncodedSketch")]
 pub(crate) enum DistinctSketch {
     Hashes(HashList),
     Registers(Vec<u8>),
@@ -29,6 +33,92 @@ pub(crate) enum DistinctSketch {
 impl Default for DistinctSketch {
     fn default() -> Self {
         Self::Hashes(HashList::default())
+    }
+}
+
+/// A response has a sketch for each bucket, so their size decides how long the root receives it.
+#[derive(Serialize, Deserialize)]
+enum EncodedSketch {
+    /// Distinct, in 8 bytes each.
+    Hashes(Bytes),
+    /// For each register, as many zero bits as it exceeds `min_rank`, and a one. That takes 1.4 to 6 bits.
+    Registers { min_rank: u8, bits: Bytes },
+}
+
+impl EncodedSketch {
+    fn from_registers(registers: &[u8]) -> Self {
+        let min_rank = registers.iter().fold(MAX_RANK, |min_rank, &rank| min_rank.min(rank));
+        let bit_count: u32 = registers.iter().map(|rank| u32::from(rank - min_rank) + 1).sum();
+        let mut bytes = vec![0; bit_count as usize / 8 + 8];
+        // `word` has the bits from `start`, and is stored after every register, which needs no branch.
+        let (mut word, mut start, mut length) = (0_u64, 0, 0);
+        for rank in registers {
+            length += u32::from(rank - min_rank) + 1;
+            word |= 1 << (length - 1);
+            bytes[start..start + 8].copy_from_slice(&word.to_le_bytes());
+            (word, start, length) = (word >> (length & !7), start + length as usize / 8, length % 8);
+        }
+        bytes.truncate(bit_count.next_multiple_of(64) as usize / 8);
+        Self::Registers { min_rank, bits: bytes.into() }
+    }
+}
+
+/// `None` unless `bits` has exactly [`REGISTER_COUNT`] valid ranks.
+#[multiversion(targets("x86_64+bmi1+bmi2+popcnt"))]
+fn decode_registers(min_rank: u8, bits: &[u8]) -> Option<Vec<u8>> {
+    let (mut registers, mut index, mut start) = (vec![0; REGISTER_COUNT], 0, 0_usize);
+    for (word_index, bytes) in bits.as_chunks().0.iter().enumerate() {
+        let mut word = u64::from_le_bytes(*bytes);
+        let count = word.count_ones() as usize;
+        for register in registers.get_mut(index..index + count)? {
+            let position = 64 * word_index + word.trailing_zeros() as usize;
+            *register = min_rank.wrapping_add((position - start) as u8);
+            (word, start) = (word & (word - 1), position + 1);
+        }
+        index += count;
+    }
+    let max_rank = registers.iter().fold(0, |max_rank: u8, &rank| max_rank.max(rank));
+    (index == REGISTER_COUNT && max_rank <= MAX_RANK).then_some(registers)
+}
+
+impl Serialize for DistinctSketch {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let encoded = match self {
+            Self::Registers(registers) => EncodedSketch::from_registers(registers),
+            Self::Hashes(list) => {
+                let mut list = list.clone();
+                match list.add_hashes(&[], true) {
+                    Some(registers) => EncodedSketch::from_registers(&registers),
+                    None => {
+                        let hashes = Vec::from_iter(list.set.hashes.into_iter().map(u64::to_le_bytes));
+                        EncodedSketch::Hashes(hashes.into_flattened().into())
+                    }
+                }
+            }
+        };
+        encoded.serialize(serializer)
+    }
+}
+
+impl TryFrom<EncodedSketch> for DistinctSketch {
+    type Error = &'static str;
+
+    fn try_from(encoded: EncodedSketch) -> Result<Self, Self::Error> {
+        match encoded {
+            EncodedSketch::Hashes(bytes) if bytes.len() > 8 * MAX_EXACT_COUNT => {
+                Err("a sketch has too many hashes")
+            }
+            EncodedSketch::Hashes(bytes) => {
+                let hashes = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
+                Ok(Self::Hashes(HashList {
+                    set: HashSlots { hashes, slots: Box::default() },
+                    ..HashList::default()
+                }))
+            }
+            EncodedSketch::Registers { min_rank, bits } => decode_registers(min_rank, &bits)
+                .map(Self::Registers)
+                .ok_or("the registers of a sketch are malformed"),
+        }
     }
 }
 
@@ -58,60 +148,59 @@ fn count_registers(registers: &[u8], rank: u8) -> usize {
     count
 }
 
-/// A set with linear probing by the high bits of a hash. 0 marks an empty slot.
+/// A list of distinct hashes, with a table for finding them.
 #[derive(Clone, Debug, Default)]
 struct HashSlots {
-    /// Probing does not wrap around, but appends slots.
-    slots: Vec<u64>,
-    /// The number of slots at which probing can start.
-    start_count: u32,
-    count: u32,
+    /// At most [`MAX_EXACT_COUNT`] between two insertions.
+    hashes: Vec<u64>,
+    /// Linear probing by the high bits of a hash. A slot has an index of `hashes` or [`EMPTY_SLOT`]. The table is built by the
+    /// first insertion, which a received or a cached set may never get.
+    slots: Box<[u16]>,
 }
 
 impl HashSlots {
-    /// Keeps at most half of the slots occupied after `added_count` insertions.
+    /// Keeps at most a quarter of the slots occupied after `added_count` insertions, so that few hashes collide.
     fn reserve_slots(&mut self, added_count: usize) {
-        let count = (self.count as usize + added_count).min(MAX_EXACT_COUNT);
-        if 2 * count > self.start_count as usize {
-            let start_count = (2 * count).max(4 * self.count as usize).min(3 * MAX_EXACT_COUNT);
-            let mut slots = Vec::with_capacity(start_count + start_count / 64 + 2);
-            slots.resize(start_count, 0);
-            let old = std::mem::replace(self, Self { slots, start_count: start_count as u32, count: 0 });
-            self.insert_hashes(&old.list_hashes());
-        }
-    }
-
-    #[inline]
-    fn insert_hashes(&mut self, hashes: &[u64]) {
-        let (start_count, mut count) = (u64::from(self.start_count), self.count);
-        for hash in hashes.iter().map(|&hash| hash.max(1)) {
-            let start = (((hash >> 32) * start_count) >> 32) as usize;
-            // One branch for both cases is predictable, whether or not hashes repeat.
-            match self.slots[start..].iter_mut().find(|slot| (**slot ^ hash).min(**slot) == 0) {
-                Some(slot) => count += u32::from(std::mem::replace(slot, hash) == 0),
-                None => {
-                    self.slots.push(hash);
-                    count += 1;
+        let slot_count = 4 * (self.hashes.len() + added_count).min(MAX_EXACT_COUNT);
+        if slot_count > self.slots.len() {
+            self.slots = vec![EMPTY_SLOT; slot_count.next_power_of_two()].into();
+            let mask = self.slots.len() - 1;
+            for (index, hash) in (0..).zip(&self.hashes) {
+                let mut position = (hash >> 48) as usize & mask;
+                while self.slots[position] != EMPTY_SLOT {
+                    position = (position + 1) & mask;
                 }
+                self.slots[position] = index;
             }
         }
-        self.count = count;
     }
 
-    fn list_hashes(&self) -> Vec<u64> {
-        let (mut hashes, mut count) = (vec![0; self.count as usize + usize::from(self.count > 0)], 0);
-        for &slot in self.slots.iter().filter(|_| self.count > 0) {
-            hashes[count] = slot;
-            count += usize::from(slot != 0);
+    /// `new_hashes` is not empty, and has at most [`INSERTED_BLOCK_LENGTH`].
+    fn insert_hashes(&mut self, new_hashes: &[u64]) {
+        self.reserve_slots(new_hashes.len());
+        let (mut count, mask) = (self.hashes.len(), self.slots.len() - 1);
+        self.hashes.resize(count + new_hashes.len(), 0);
+        let (hashes, slots) = (&mut self.hashes[..], &mut self.slots[..=mask]);
+        for &hash in new_hashes {
+            // An empty slot then finds the hash itself, so the only branch is on a collision.
+            hashes[count] = hash;
+            let mut position = (hash >> 48) as usize & mask;
+            let index = loop {
+                let index = usize::from(slots[position]).min(count);
+                if hashes[index] == hash {
+                    break index;
+                }
+                position = (position + 1) & mask;
+            };
+            slots[position] = index as u16;
+            count += usize::from(index == count);
         }
-        hashes.truncate(count);
-        hashes
+        self.hashes.truncate(count);
     }
 }
 
-/// The union of a set and a list. It is sent as one list.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(from = "Vec<u64>", into = "Vec<u64>")]
+/// The union of a set and a list.
+#[derive(Clone, Debug, Default)]
 pub(crate) struct HashList {
     set: HashSlots,
     pending_hashes: Vec<u64>,
@@ -119,30 +208,15 @@ pub(crate) struct HashList {
     has_repeats: bool,
 }
 
-impl From<Vec<u64>> for HashList {
-    fn from(pending_hashes: Vec<u64>) -> Self {
-        Self { pending_hashes, ..Self::default() }
-    }
-}
-
-impl From<HashList> for Vec<u64> {
-    fn from(list: HashList) -> Self {
-        match list.set.count {
-            0 => list.pending_hashes,
-            _ => [list.set.list_hashes(), list.pending_hashes].concat(),
-        }
-    }
-}
-
 impl HashList {
     fn get_pending_limit(&self) -> usize {
-        let limit = PENDING_HASHES_PER_MEMBER * self.set.count as usize;
+        let limit = PENDING_HASHES_PER_MEMBER * self.set.hashes.len();
         if self.has_repeats { MIN_PENDING_LIMIT } else { limit.clamp(MIN_PENDING_LIMIT, MAX_PENDING_LIMIT) }
     }
 
     fn build_registers(&self, new_hashes: &[u64]) -> Vec<u8> {
         let mut registers = vec![0; REGISTER_COUNT];
-        for hashes in [&self.set.list_hashes(), &self.pending_hashes, new_hashes] {
+        for hashes in [&self.set.hashes, &self.pending_hashes, new_hashes] {
             update_registers(&mut registers, hashes);
         }
         registers
@@ -164,15 +238,18 @@ impl HashList {
             }
         }
         self.pending_hashes.extend_from_slice(new_hashes);
+        if inserts_all && count > 0 {
+            self.set.reserve_slots(count);
+        }
         while !can_list(self, self.pending_hashes.len()) {
-            let block_length = (self.set.count as usize).clamp(MIN_PENDING_LIMIT, INSERTED_BLOCK_LENGTH);
+            let min_length = if inserts_all { INSERTED_BLOCK_LENGTH } else { MIN_PENDING_LIMIT };
+            let block_length = self.set.hashes.len().clamp(min_length, INSERTED_BLOCK_LENGTH);
             let start = self.pending_hashes.len().saturating_sub(block_length);
-            let (block, old_count) = (&self.pending_hashes[start..], self.set.count);
-            self.set.reserve_slots(block.len());
+            let (block, old_count) = (&self.pending_hashes[start..], self.set.hashes.len());
             self.set.insert_hashes(block);
-            self.has_repeats = 2 * (self.set.count - old_count) < block.len() as u32;
+            self.has_repeats = 2 * (self.set.hashes.len() - old_count) < block.len();
             self.pending_hashes.truncate(start);
-            if self.set.count as usize > MAX_EXACT_COUNT {
+            if self.set.hashes.len() > MAX_EXACT_COUNT {
                 return Some(self.build_registers(&[]));
             }
         }
@@ -195,16 +272,17 @@ impl DistinctSketch {
 
     /// An equal sketch that takes less memory, and is quicker to merge into another.
     pub fn into_compact(self) -> Self {
-        let Self::Hashes(list) = self else { return self };
-        let mut hashes = Vec::from(list);
-        hashes.shrink_to_fit();
-        Self::Hashes(hashes.into())
+        let Self::Hashes(mut list) = self else { return self };
+        list.set.slots = Box::default();
+        list.set.hashes.shrink_to_fit();
+        list.pending_hashes.shrink_to_fit();
+        Self::Hashes(list)
     }
 
     pub fn merge(&mut self, other: &Self) {
         match (&mut *self, other) {
             (_, Self::Hashes(others)) => {
-                self.add_hashes(&others.set.list_hashes());
+                self.add_hashes(&others.set.hashes);
                 self.add_hashes(&others.pending_hashes);
             }
             (Self::Registers(registers), Self::Registers(others)) => {
@@ -223,10 +301,12 @@ impl DistinctSketch {
     pub fn estimate_count(&self) -> u64 {
         match self {
             Self::Registers(registers) => estimate_from_registers(registers),
+            Self::Hashes(list) if list.pending_hashes.is_empty() => list.set.hashes.len() as u64,
             Self::Hashes(list) => {
                 let mut list = list.clone();
                 let registers = list.add_hashes(&[], true);
-                registers.map_or(list.set.count.into(), |registers| estimate_from_registers(&registers))
+                registers
+                    .map_or(list.set.hashes.len() as u64, |registers| estimate_from_registers(&registers))
             }
         }
     }
@@ -234,7 +314,8 @@ impl DistinctSketch {
     pub fn get_heap_size(&self) -> usize {
         match self {
             Self::Hashes(list) => {
-                (list.set.slots.capacity() + list.pending_hashes.capacity()) * size_of::<u64>()
+                (list.set.hashes.capacity() + list.pending_hashes.capacity()) * size_of::<u64>()
+                    + size_of_val(&list.set.slots[..])
             }
             Self::Registers(registers) => registers.capacity(),
         }
@@ -276,6 +357,30 @@ mod tests {
             assert_eq!(whole.estimate_count(), merged.estimate_count());
             let tolerance = if count <= 3_000 { 0 } else { count as u64 / 40 };
             assert!(whole.estimate_count().abs_diff(count as u64) <= tolerance, "count {count}");
+        }
+    }
+
+    #[test]
+    fn encoding_is_short_and_keeps_every_register() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for (count, max_bytes) in
+            [(0, 4), (1_000, 8_004), (3_100, 3_000), (50_000, 8_500), (3_000_000, 14_000)]
+        {
+            let mut hashes = Vec::from_iter((0..count).map(|_| random.u64(..)));
+            // The highest rank, in the first and the last register.
+            hashes.iter_mut().zip([1 << 50, u64::MAX << 50]).for_each(|(hash, extreme)| *hash = extreme);
+            let mut sketch = DistinctSketch::default();
+            [&hashes, &hashes].into_iter().for_each(|hashes| sketch.add_hashes(hashes));
+            let mut bytes = postcard::to_allocvec(&sketch).unwrap();
+            assert!(bytes.len() <= max_bytes, "{count} hashes take {} bytes", bytes.len());
+            let decoded: DistinctSketch = postcard::from_bytes(&bytes).unwrap();
+            assert_eq!(decoded.estimate_count(), sketch.estimate_count());
+            if let DistinctSketch::Registers(registers) = decoded {
+                assert!(registers == HashList::default().build_registers(&hashes), "{count} hashes");
+                let middle = bytes.len() / 2;
+                bytes[middle] ^= 1;
+                assert!(postcard::from_bytes::<DistinctSketch>(&bytes).is_err());
+            }
         }
     }
 
