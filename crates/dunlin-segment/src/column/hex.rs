@@ -11,6 +11,8 @@ use crate::{Bitmap, TokenMatcher};
 
 const MAX_LENGTH: usize = 64;
 const MIN_DIGIT_COUNT: usize = 8;
+/// The text of this many entries stays in the first-level cache.
+const SEARCHED_BLOCK_LENGTH: u32 = 256;
 
 fn is_hex_digit(byte: u8) -> bool {
     byte.is_ascii_digit() | (b'a'..=b'f').contains(&byte)
@@ -142,6 +144,30 @@ impl<'a> HexEntries<'a> {
             first_digit += span.len();
         }
         entries
+    }
+
+    /// The entries that contain one of the lowercase `substrings`, or `None` if there are no substrings.
+    pub fn find_substring_candidates(&self, substrings: &[String]) -> Option<Bitmap> {
+        if substrings.is_empty() {
+            return None;
+        }
+        let may_occur =
+            |substring: &&String| substring.bytes().all(|byte| is_hex_digit(byte) || byte == b'-');
+        let finders = Vec::from_iter(substrings.iter().filter(may_occur).map(memchr::memmem::Finder::new));
+        let (mut entries, mut text) = (Bitmap::new_empty(self.len()), Vec::new());
+        for first in
+            (0..self.len()).step_by(SEARCHED_BLOCK_LENGTH as usize).take_while(|_| !finders.is_empty())
+        {
+            text.clear();
+            for ordinal in first..self.len().min(first + SEARCHED_BLOCK_LENGTH) {
+                self.append_to(ordinal, &mut text);
+                text.push(b' ');
+            }
+            for start in finders.iter().flat_map(|finder| finder.find_iter(&text)) {
+                entries.insert(first + (start.min(text.len() - 1) / (self.layout.length + 1)) as u32);
+            }
+        }
+        Some(entries)
     }
 
     #[inline]

@@ -321,6 +321,7 @@ impl<'a> StringColumn<'a> {
     ) -> Selection<'a> {
         let candidates = match &self.entries {
             Entries::Plain(table) if prefix.is_empty() => find_substring_candidates(table, substrings),
+            Entries::Hex(hex) if prefix.is_empty() => hex.find_substring_candidates(substrings),
             _ => None,
         };
         let mut entries = candidates.unwrap_or_else(|| {
@@ -415,6 +416,12 @@ impl<'a> StringColumn<'a> {
                 return CompiledPhrase::compile(text, phrase).find_matches().into_entries(text);
             }
             Entries::Hex(hex) if !phrase.iter().all(|matcher| hex.may_match(matcher)) => {}
+            Entries::Hex(hex)
+                if anchor.is_empty()
+                    && let Some(candidates) = hex.find_substring_candidates(phrase[0].get_substrings()) =>
+            {
+                candidates.visit_ones(verify_entry)
+            }
             Entries::Hex(hex) if hex.has_no_dashes() => {
                 self.find_prefix_range(anchor.as_bytes()).for_each(verify_entry)
             }

@@ -35,7 +35,9 @@ fn range_kernels_agree_with_comparison() {
 #[test]
 fn set_kernels_agree_with_lookup() {
     let mut rng = fastrand::Rng::with_seed(2);
-    for set_length in [1, 2, 100, 256, 257, 1_024, 1_025, 4_096, 4_097, 65_536, 70_000].repeat(5) {
+    for set_length in
+        [1, 2, 100, 256, 257, 1_024, 1_025, 4_096, 4_097, 10_000, 16_384, 16_385, 65_536, 70_000].repeat(5)
+    {
         let set = Bitmap::from_predicate(set_length, |_| rng.bool());
         let values: Vec<u64> = (0..rng.usize(1..2_000)).map(|_| rng.u64(..u64::from(set_length))).collect();
         let bytes = encode_values(&values, u64::from(set_length) - 1);

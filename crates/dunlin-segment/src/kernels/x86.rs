@@ -6,6 +6,9 @@ use std::arch::x86_64::*;
 use super::{PREFETCH_DISTANCE, prefetch_element};
 use crate::{Bitmap, PackedArray};
 
+/// For a larger set, a gather is faster than one permutation for each 1,024 bits.
+const MAX_PERMUTED_SET_LENGTH: u32 = 16_384;
+
 /// Only [`detect_level`] and [`list_supported_levels`] make one, so the CPU has the features that it names.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Level(InstructionSet);
@@ -103,8 +106,8 @@ pub(super) fn match_set(level: Level, array: &PackedArray<'_>, set: &Bitmap, wor
             (InstructionSet::Baseline, _) => {}
             (_, 1) => match_u8_set_avx2(bytes, &table, words),
             (InstructionSet::Avx512, 2) if set.len() <= 1024 => match_u16_set_avx512(bytes, &table, words),
-            (InstructionSet::Avx512, 2) if set.len() <= 4096 => {
-                match_u16_large_set_avx512(bytes, &create_table(set), words)
+            (InstructionSet::Avx512, 2) if set.len() <= MAX_PERMUTED_SET_LENGTH => {
+                match_u16_large_set_avx512(bytes, set.as_words(), words)
             }
             (_, 2) => match_u16_set_avx2(bytes, set.as_words(), words),
             _ => {}
@@ -493,18 +496,31 @@ fn match_u16_set_avx512(bytes: &[u8], table: &[u8; 128], words: &mut Vec<u64>) {
 }
 
 #[target_feature(enable = "avx512bw,avx512vbmi")]
-fn match_u16_large_set_avx512(bytes: &[u8], table: &[u8; 512], words: &mut Vec<u64>) {
-    let tables: [_; 8] = std::array::from_fn(|index| load_512(&table[64 * index..]));
-    scan_blocks!(bytes, words, 2, 32, |vector| {
-        let values = load_512(vector);
-        let indexes = _mm512_srli_epi16::<4>(values);
-        let look_up =
-            |index: usize| _mm512_permutex2var_epi16(tables[2 * index], indexes, tables[2 * index + 1]);
-        let test_bit = |bit| _mm512_test_epi16_mask(values, _mm512_set1_epi16(bit));
-        let low_words = _mm512_mask_blend_epi16(test_bit(1024), look_up(0), look_up(1));
-        let high_words = _mm512_mask_blend_epi16(test_bit(1024), look_up(2), look_up(3));
-        let bits = _mm512_sllv_epi16(_mm512_set1_epi16(1), _mm512_and_si512(values, _mm512_set1_epi16(15)));
-        _mm512_test_epi16_mask(_mm512_mask_blend_epi16(test_bit(2048), low_words, high_words), bits)
+fn match_u16_large_set_avx512(bytes: &[u8], set_words: &[u64], words: &mut Vec<u64>) {
+    let mut tables = vec![[[0_u8; 8]; 16]; set_words.len().div_ceil(16)];
+    tables
+        .as_flattened_mut()
+        .iter_mut()
+        .zip(set_words)
+        .for_each(|(target, word)| *target = word.to_le_bytes());
+    let low_byte_indexes = load_512(&std::array::from_fn::<u8, 64, _>(|index| 2 * index as u8));
+    let bit_table = _mm512_set1_epi64(0x8040_2010_0804_0201_u64 as i64);
+    scan_blocks!(bytes, words, 2, 64, |vector| {
+        let halves = [load_512(vector), load_512(&vector[64..])];
+        let pack_low_bytes =
+            |[first, second]: [__m512i; 2]| _mm512_permutex2var_epi8(first, low_byte_indexes, second);
+        let byte_indexes =
+            pack_low_bytes([_mm512_srli_epi16::<3>(halves[0]), _mm512_srli_epi16::<3>(halves[1])]);
+        let table_numbers =
+            pack_low_bytes([_mm512_srli_epi16::<10>(halves[0]), _mm512_srli_epi16::<10>(halves[1])]);
+        let (mut set_bytes, mut number) = (_mm512_setzero_si512(), _mm512_setzero_si512());
+        for table in &tables {
+            let table = table.as_flattened();
+            let found = _mm512_permutex2var_epi8(load_512(table), byte_indexes, load_512(&table[64..]));
+            set_bytes = _mm512_mask_mov_epi8(set_bytes, _mm512_cmpeq_epi8_mask(table_numbers, number), found);
+            number = _mm512_add_epi8(number, _mm512_set1_epi8(1));
+        }
+        _mm512_test_epi8_mask(set_bytes, _mm512_permutexvar_epi8(pack_low_bytes(halves), bit_table))
     });
 }
 
