@@ -17,7 +17,7 @@ Over about 2.5 M distinct terms were refused even without children.
 
 Not built:
 
-- **Rounds with thresholds.** They reduce what leaves send, but each leaf still holds all its keys, and they prune nothing if counts are flat. Partitions bound both.
+- **Rounds with thresholds.** They reduce what leaves send, but each leaf still holds all its keys, and they prune nothing if counts are flat. Partitions bound both. [They were built later](term-pruning.md), for the size of responses.
 - **Two passes always.** A panel by level or status would evaluate its filter twice for no gain.
 
 ## Measurements

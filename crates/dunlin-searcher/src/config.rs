@@ -38,6 +38,8 @@ pub struct SearcherConfig {
     /// A part of a segment that is cached by itself has at least about this many rows, since each boundary reads one row
     /// group twice.
     pub min_part_rows: u64,
+    /// A response omits the rare keys of a `terms` aggregation that takes this much. See `journal/term-pruning.md`.
+    pub min_pruned_terms_bytes: usize,
     /// A segment that is expected to take longer runs on the CPU pool, where it cannot delay I/O.
     pub max_inline_duration: Duration,
     /// A segment with fewer bytes and fewer rows joins no run. Indexers merge no recent segment of either default again.
@@ -122,6 +124,7 @@ impl Default for SearcherConfig {
             min_indexed_segment_rows: 1_024,
             scans_rows: false,
             min_part_rows: 16_384,
+            min_pruned_terms_bytes: 32 << 10,
             max_inline_duration: Duration::from_millis(4),
             min_run_segment_bytes: 4 << 20,
             min_run_segment_rows: 32_768,

@@ -341,6 +341,7 @@ impl<'a> Execution<'a> {
     pub(crate) fn locate_leaf_result(&self, request: &LeafRequest) -> Option<(&'a ResultCache, ResultKey)> {
         let (results, [plan]) = (self.results?, &self.plans[..]) else { return None };
         let mut hasher = Xxh3::new();
+        self.request.hash_term_pruning(&mut hasher);
         for SegmentTask { entry, skips_hits, .. } in &request.tasks {
             let time_range = entry.summary.time_range;
             if plan.get_time_range().intersect(time_range) != time_range {
@@ -354,6 +355,25 @@ impl<'a> Execution<'a> {
             results,
             (request.tasks.first()?.entry.summary.id, SequenceNumber::default(), hasher.digest128()),
         ))
+    }
+
+    /// Shrinks a result that another node will merge.
+    pub(crate) async fn prune_terms(&self, slot: &mut InlineSlot<'_>) -> Result<()> {
+        let min_bytes = self.node.config.min_pruned_terms_bytes;
+        if self.progress.lock().response.result.get_aggregation_bytes() < min_bytes {
+            return Ok(());
+        }
+        slot.acquire().await;
+        let options = create_step_options(self.ticket, self.allows_failures);
+        let result = &mut self.progress.lock().response.result;
+        self.ticket.limits.run_step(options, || result.prune_terms(self.request, min_bytes))
+    }
+
+    /// Returns the request of another pass, if keys that leaves have omitted may belong to the result.
+    pub(crate) fn resolve_pruned_terms(&self) -> Result<Option<SearchRequest>> {
+        let options = create_step_options(self.ticket, self.allows_failures);
+        let result = &mut self.progress.lock().response.result;
+        self.ticket.limits.run_step(options, || result.resolve_pruned_terms(self.request))
     }
 
     pub(crate) fn into_response(self) -> LeafResponse {
@@ -381,12 +401,16 @@ impl<'a> Execution<'a> {
 
     /// The result of the tasks that have been merged. `None` if it has over `max_bytes` or cannot be finalized.
     pub(crate) fn finalize_preliminary_result(&self, max_bytes: usize) -> Option<SearchResult> {
-        let partial = Some(&self.progress.lock().response.result)
+        let mut partial = Some(&self.progress.lock().response.result)
             .filter(|result| estimate_result_bytes(result) <= max_bytes)?
             .clone();
         self.ticket
             .limits
-            .run_step(create_step_options(self.ticket, false), || partial.finalize(self.request))
+            .run_step(create_step_options(self.ticket, false), || {
+                // A preliminary count is a lower bound anyway.
+                partial.resolve_pruned_terms(self.request)?;
+                partial.finalize(self.request)
+            })
             .ok()
     }
 
@@ -599,6 +623,7 @@ impl SearcherNode {
                 true => execution.run_tasks(&(0..tasks.len()).collect::<Vec<_>>(), &mut slot).await?,
                 false => execution.run_offloaded_jobs(time_ranges, &mut slot).await?,
             }
+            execution.prune_terms(&mut slot).await?;
             slot.release();
             self.load_meter.record_cost(
                 &units,

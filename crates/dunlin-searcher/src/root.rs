@@ -47,7 +47,8 @@ use crate::routing::compute_time_range;
 use crate::shard_kinds::ShardKinds;
 use crate::{SearchOptions, SearchResponse, ShardFailure};
 
-/// The root's own segments are the newest. If they finish within this time, their hits spare the leaves work.
+/// The root's own segments are the newest. If they finish within this time, their hits spare the leaves work, and so
+/// does their finding that a `terms` aggregation has too many keys for one pass.
 const LOCAL_HEAD_START: Duration = Duration::from_millis(3);
 const FIRST_RESTART_DELAY: Duration = Duration::from_millis(5);
 const MAX_RESTART_COUNT: u32 = 10;
@@ -155,6 +156,11 @@ impl SearcherNode {
         let timeout = options.timeout.unwrap_or(Duration::MAX).min(MAX_SEARCH_DURATION);
         let deadline = start_time + timeout;
         let time_range = compute_time_range(request, indexes, &[]);
+        // A repeated pass over older rows might read them from the store again.
+        let is_recent =
+            time_range.start >= self.environment.get_wall_time().saturating_sub(crate::config::RECENT_SPAN);
+        let pruning_request = is_recent.then(|| request.create_pruning_request()).flatten().map(Arc::new);
+        let request = pruning_request.as_ref().unwrap_or(request);
         let search = RootSearch {
             node: self,
             ticket,
@@ -558,6 +564,10 @@ impl RootSearch<'_> {
             outcome.failures.entry((*index, entry.summary.id.shard)).or_insert(error);
         }
         slot.acquire().await;
+        if let Some(request) = execution.resolve_pruned_terms()?.map(Arc::new) {
+            drop(execution);
+            return Box::pin(self.run_pass(placement, &request, slot, outcome, needs_restart)).await;
+        }
         execution.finalize_result()
     }
 }
@@ -571,8 +581,13 @@ async fn run_distributed(
 ) -> Result<()> {
     let mut local =
         pin!(maybe_done(async { execution.run_tasks(local_tasks, slot).await.map(|()| slot.release()) }));
-    if execution.request.size > 0 && execution.indexes.len() == 1 {
+    if (execution.request.size > 0 || execution.request.may_restart_breadth_first())
+        && execution.indexes.len() == 1
+    {
         execution.node.environment.run_with_timeout(LOCAL_HEAD_START, local.as_mut()).await;
+        if let Some(Err(error)) = local.as_mut().output_mut() {
+            return Err(error.clone());
+        }
     }
     // Every request is created before any cached result is merged, which would change the cache keys of later ones.
     let requests =

@@ -33,6 +33,8 @@ define_shortcuts! {
     /// A row group could not improve the scores.
     ScoreBound,
     TermCounter,
+    /// A node omitted the rare keys of a `terms` aggregation from its response.
+    TermPruning,
     /// A computed filter passed or failed a row group by its column types.
     RegularColumns,
     RowClasses,

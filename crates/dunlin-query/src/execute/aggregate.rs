@@ -4,6 +4,8 @@
 //! aggregation and parent bucket. A bucket aggregation splits its rows by key and passes each part to its
 //! children, so every kernel sees a batch of rows.
 
+use std::collections::BTreeMap;
+
 use dunlin_core::{
     Result, SegmentId, TimeRange, check_step, convert_from_milliseconds, convert_to_milliseconds,
     is_step_interrupted,
@@ -21,7 +23,7 @@ use super::rows::Rows;
 use super::state::{BucketState, CollectContext, State};
 use super::table::TableCollector;
 use crate::partial::{
-    PartialAggregation, PartialBucket, PartialStats, create_memory_error, normalize_counts,
+    PartialAggregation, PartialBucket, PartialStats, PrunedTerms, create_memory_error, normalize_counts,
 };
 use crate::plan::aggregation::{AggregationPlan, MetricKind, Operation, WEIGHT_PLAN};
 use crate::plan::node::Node;
@@ -127,7 +129,7 @@ pub(crate) fn create_collectors(
             && children.len() <= MAX_TERM_METRIC_COUNT
             && children.iter().all(is_statistic)
         {
-            reader.enable_term_counts(children.len());
+            reader.enable_term_counts(children.len(), plan.group_pruning.as_ref());
         }
     }
     collectors
@@ -166,13 +168,14 @@ pub(crate) fn collect_rows(
         .try_for_each(|(collector, state)| collector.collect_rows(state, rows, context))
 }
 
-/// Ends the collection and converts the top-level `states`.
+/// Ends the collection and converts the top-level `states`. Adds the counts of row groups that omit keys to `pruned_terms`.
 pub(crate) fn finish_collectors(
     collectors: &mut [Collector],
     states: Vec<State>,
     context: &mut CollectContext,
+    pruned_terms: &mut BTreeMap<u32, PrunedTerms>,
 ) -> Result<Vec<PartialAggregation>> {
-    let finish_collector = |(collector, mut state): (&mut Collector, State)| {
+    let finish_collector = |(index, (collector, mut state)): (u32, (&mut Collector, State))| {
         if let Reader::Table(table) = &mut collector.reader {
             return Ok(PartialAggregation::Table(Box::new(std::mem::take(&mut table.result))));
         }
@@ -187,14 +190,15 @@ pub(crate) fn finish_collectors(
             }
             Ok(())
         };
-        let terms = match &mut collector.reader {
+        let (terms, pruned) = match &mut collector.reader {
             Reader::Keys(reader) => reader.take_term_counts(add_count)?,
-            _ => PartialAggregation::Empty,
+            _ => Default::default(),
         };
+        pruned_terms.extend((!pruned.is_empty()).then_some((index, pruned)));
         collector.take_keys();
         Ok(collector.convert_state(state, true).combine_terms(terms))
     };
-    collectors.iter_mut().zip(states).map(finish_collector).collect()
+    (0..).zip(collectors.iter_mut().zip(states)).map(finish_collector).collect()
 }
 
 fn convert_states(collectors: &mut [Collector], states: Vec<State>) -> Vec<PartialAggregation> {

@@ -367,6 +367,18 @@ impl<'a> ValueColumn<'a> {
         self.get_value_index().is_some_and(ValueIndex::may_be_multi_valued)
     }
 
+    /// Whether the codes are the ordinals of a sorted dictionary, each of whose entries is its own `Value::String`.
+    pub fn has_only_string_keys(&self) -> bool {
+        let (StoredColumn::Strings(strings), None) = (&self.stored, &self.templates) else { return false };
+        strings.is_sorted()
+            && match self.conversion {
+                Conversion::RawWithDates { .. } => !strings.may_have_dates(),
+                conversion => strings
+                    .find_length_bound()
+                    .is_some_and(|length| conversion.keeps_strings_up_to(length as usize)),
+            }
+    }
+
     /// Equal for two columns whose codes have the same meaning.
     pub fn get_dictionary_id(&self) -> Option<DictionaryId<'a>> {
         if let StoredColumn::Strings(column) = &self.stored { column.get_dictionary_id() } else { None }

@@ -10,7 +10,6 @@ use super::value_hashes::{
     hash_integers,
 };
 use crate::Value;
-use crate::conversion::Conversion;
 use crate::request::nested_terms::extend_path_by_hash;
 
 /// Looking a key up costs about as much as hashing this many rows.
@@ -45,17 +44,13 @@ pub(super) fn find_candidate_rows(column: &ValueColumn, keys: &[Value], rows: Ro
         rows.get_span().filter(|_| rows.count_rows() as usize >= MIN_SCANNED_ROWS_PER_KEY * keys.len())?;
     column.get_value_index().filter(|index| index.is_dense())?;
     let (stored_codes, codes) = match &column.stored {
-        StoredColumn::Strings(strings) => {
-            let keeps_strings = match column.conversion {
-                Conversion::RawWithDates { .. } => !strings.may_have_dates(),
-                conversion => conversion.keeps_strings_up_to(strings.find_length_bound()? as usize),
-            };
+        StoredColumn::Strings(strings) if column.has_only_string_keys() => {
             let mut buffer = Vec::new();
             let find_code = |key: &Value| match key {
                 Value::String(text) => strings.find_sorted_entry(text.as_bytes(), &mut buffer).map(u64::from),
                 _ => None,
             };
-            let ordinals = strings.get_ordinals().filter(|_| keeps_strings && strings.is_sorted())?;
+            let ordinals = strings.get_ordinals()?;
             (ordinals, keys.iter().filter_map(find_code).collect::<Vec<_>>())
         }
         StoredColumn::Numbers(numbers) if has_only_integers(column) => {

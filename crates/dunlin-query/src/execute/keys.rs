@@ -17,7 +17,7 @@ use super::rows::Rows;
 use super::term_counter::TermCounter;
 use super::value_hashes::get_unshared_integer_keys;
 use crate::conversion::Conversion;
-use crate::partial::{PartialAggregation, PartialStats};
+use crate::partial::{GroupPruning, PartialAggregation, PartialStats, PrunedTerms};
 use crate::plan::aggregation::{KeySource, KeyTransform};
 use crate::value::widen_hash;
 use crate::{BucketKey, Value};
@@ -169,9 +169,9 @@ impl<'a> KeyReader<'a> {
     }
 
     /// For an aggregation that has one state, and no children but `metric_count` statistics.
-    pub fn enable_term_counts(&mut self, metric_count: usize) {
+    pub fn enable_term_counts(&mut self, metric_count: usize, pruning: Option<&'a GroupPruning>) {
         let is_terms = matches!(self.source.transform, KeyTransform::Terms { .. });
-        self.counter = is_terms.then(|| Box::new(TermCounter::new(metric_count)));
+        self.counter = is_terms.then(|| Box::new(TermCounter::new(metric_count, pruning)));
     }
 
     /// Returns false if the current row group needs [`Self::split_rows`]. Otherwise the result is kept here until
@@ -191,9 +191,9 @@ impl<'a> KeyReader<'a> {
     pub fn take_term_counts(
         &mut self,
         mut visit: impl FnMut(u32, u32, &[PartialStats]) -> Result<()>,
-    ) -> Result<PartialAggregation> {
-        let Some(counter) = self.counter.take() else { return Ok(PartialAggregation::Empty) };
-        let (terms, other_buckets) = counter.into_results(self.source);
+    ) -> Result<(PartialAggregation, PrunedTerms)> {
+        let Some(counter) = self.counter.take() else { return Ok(Default::default()) };
+        let (terms, pruned_terms, other_buckets) = counter.into_results(self.source);
         for (value, count, stats) in other_buckets {
             self.table.value = value;
             match self.table.intern_value(self.source) {
@@ -201,7 +201,7 @@ impl<'a> KeyReader<'a> {
                 id => visit(id, count, &stats)?,
             }
         }
-        Ok(terms)
+        Ok((terms, pruned_terms))
     }
 
     /// `counts_whole_group` says that a call may only need the counts of all rows of the group.

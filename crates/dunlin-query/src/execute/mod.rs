@@ -51,7 +51,6 @@ use shared_dictionaries::SharedDictionaries;
 use state::CollectContext;
 use statistics::StatisticsCollector;
 
-use crate::partial::get_list_heap_size;
 use crate::plan::Scoring;
 use crate::plan::aggregation::DOC_COUNT_FIELD;
 use crate::plan::node::{BoundField, Node};
@@ -511,7 +510,8 @@ impl SearchPlan {
                 max_bytes: self.max_aggregation_bytes,
                 reserve_memory,
             };
-            result.aggregations = finish_collectors(&mut collectors, states, context)?;
+            result.aggregations =
+                finish_collectors(&mut collectors, states, context, &mut result.pruned_terms)?;
             if !stored_counts.is_empty() {
                 if let Some(crate::partial::PartialAggregation::TimeCounts(counts)) =
                     result.aggregations.pop()
@@ -521,9 +521,10 @@ impl SearchPlan {
                 crate::partial::normalize_counts(&mut stored_counts);
                 result.aggregations = vec![crate::partial::PartialAggregation::TimeCounts(stored_counts)];
             }
-            result.term_lists = finish_collectors(&mut term_collectors, term_states, context)?;
-            result.aggregation_bytes =
-                get_list_heap_size(&result.aggregations) + get_list_heap_size(&result.term_lists);
+            result.term_lists =
+                finish_collectors(&mut term_collectors, term_states, context, &mut result.pruned_terms)?;
+            result.update_aggregation_bytes();
+            result.collected_bytes = result.aggregation_bytes;
         }
         Ok(())
     }

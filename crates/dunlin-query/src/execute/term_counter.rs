@@ -14,7 +14,9 @@ use super::rows::Rows;
 use super::value_hashes::{gather_row_integers, has_only_integers, has_unshared_integers};
 use crate::Value;
 use crate::conversion::Conversion;
-use crate::partial::{IntegerCounts, PartialAggregation, PartialStats, TermCounts, TermRun};
+use crate::partial::{
+    GroupPruning, IntegerCounts, PartialAggregation, PartialStats, PrunedTerms, TermCounts, TermRun,
+};
 use crate::plan::aggregation::KeySource;
 
 /// A key before its transform, its row count and its metrics.
@@ -23,6 +25,8 @@ pub(crate) type OtherBucket = (Value, u32, Vec<PartialStats>);
 #[derive(Default)]
 pub(crate) struct TermCounter<'a> {
     metric_count: usize,
+    pruning: Option<&'a GroupPruning>,
+    pruned_terms: PrunedTerms,
     terms: TermCounts,
     integers: IntegerCounts,
     integer_buffer: Vec<u64>,
@@ -40,8 +44,8 @@ pub(crate) struct TermCounter<'a> {
 }
 
 impl<'a> TermCounter<'a> {
-    pub fn new(metric_count: usize) -> Self {
-        Self { metric_count, ..Self::default() }
+    pub fn new(metric_count: usize, pruning: Option<&'a GroupPruning>) -> Self {
+        Self { metric_count, pruning: pruning.filter(|_| metric_count == 0), ..Self::default() }
     }
 
     pub fn accepts_column(&self, column: &ValueColumn) -> bool {
@@ -54,6 +58,7 @@ impl<'a> TermCounter<'a> {
 
     pub fn get_memory_size(&self) -> usize {
         self.terms.get_heap_size()
+            + self.pruned_terms.get_heap_size()
             + self.integers.get_heap_size()
             + self.other_buckets.len()
                 * (size_of::<OtherBucket>() + self.metric_count * size_of::<PartialStats>())
@@ -176,6 +181,16 @@ impl<'a> TermCounter<'a> {
     fn flush_counts(&mut self, source: &KeySource) {
         let Some(column) = &self.column.take() else { return };
         let strings = if let StoredColumn::Strings(strings) = &column.stored { Some(strings) } else { None };
+        if let (Some(pruning), Some(strings), Some((&missing_count, counts))) =
+            (self.pruning, strings, self.counts.split_last())
+            && !source.transform.can_exclude()
+            && column.has_only_string_keys()
+            && let Some(pruned_terms) = pruning.select_entries(strings, counts)
+        {
+            self.pruned_terms.merge(&pruned_terms);
+            self.counts.clear();
+            return self.add_missing_rows(source, missing_count, &[]);
+        }
         let (mut entries, mut entry_count) = (vec![(0, 0); self.counts.len()], 0);
         for (code, count) in (0..).zip(self.counts.drain(..)) {
             entries[entry_count] = (code, count);
@@ -220,12 +235,16 @@ impl<'a> TermCounter<'a> {
         }
     }
 
-    pub fn into_results(mut self, source: &KeySource) -> (PartialAggregation, Vec<OtherBucket>) {
+    pub fn into_results(mut self, source: &KeySource) -> (PartialAggregation, PrunedTerms, Vec<OtherBucket>) {
         self.flush_counts(source);
         self.integers.finish_keys();
         let terms = (!self.terms.is_empty()).then_some(PartialAggregation::TermCounts(self.terms));
         let integers =
             (!self.integers.is_empty()).then(|| PartialAggregation::IntegerCounts(Box::new(self.integers)));
-        (terms.unwrap_or_default().combine_terms(integers.unwrap_or_default()), self.other_buckets)
+        (
+            terms.unwrap_or_default().combine_terms(integers.unwrap_or_default()),
+            self.pruned_terms,
+            self.other_buckets,
+        )
     }
 }

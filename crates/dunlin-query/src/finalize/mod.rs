@@ -16,16 +16,21 @@ use dunlin_core::{
 use dunlin_date::Rounding;
 use path::{PathTarget, ResolvedPath};
 
-use crate::partial::{
-    PartialAggregation, PartialBucket, PartialStats, QuantileSketch, TermOrder, WORK_PER_BUCKET,
-};
+use crate::partial::{PartialAggregation, PartialBucket, PartialStats, QuantileSketch, WORK_PER_BUCKET};
 use crate::*;
 
 /// The results of aggregations in all buckets together; each percentile counts as one.
 pub const MAX_RESULT_VALUES: usize = 32 * MAX_BUCKETS;
 
 impl PartialResult {
+    /// Fails if [`Self::resolve_pruned_terms`] would return a request.
     pub fn finalize(mut self, request: &SearchRequest) -> Result<SearchResult> {
+        if self.resolve_pruned_terms(request)?.is_some() {
+            return Err(format_error!(
+                Internal,
+                "the keys that nodes have omitted may change a terms aggregation"
+            ));
+        }
         if request.collapse_field.is_some() {
             self.hits.hits.iter_mut().for_each(|hit| hit.sort_values.truncate(request.sort.len()));
         }
@@ -127,36 +132,6 @@ fn check_bucket_count(bucket_count: usize) -> Result<()> {
     ))
 }
 
-/// The order by count, if any, and then by key, if those alone select the buckets of `terms`.
-fn find_term_order(terms: &TermsAggregation) -> Option<TermOrder> {
-    let mut count_order = terms.order.is_empty().then_some(SortOrder::Descending);
-    for BucketOrder { path, order } in &terms.order {
-        match path.as_str() {
-            "_count" => count_order = count_order.or(Some(*order)),
-            "_key" => return (terms.min_doc_count > 0).then_some((count_order, *order)),
-            _ => return None,
-        }
-    }
-    (terms.min_doc_count > 0).then_some((count_order, SortOrder::Ascending))
-}
-
-/// The selected buckets and the sum of the other counts, if `partial` can select them without creating all buckets.
-fn select_counted_buckets(
-    terms: &TermsAggregation,
-    partial: &PartialAggregation,
-) -> Result<Option<(Vec<PartialBucket>, u64)>> {
-    let (size, min_count) = (terms.size as usize, terms.min_doc_count);
-    Ok(match (partial, find_term_order(terms)) {
-        (PartialAggregation::TermCounts(counts), Some(order)) => {
-            Some(counts.select_buckets(size, min_count, order)?)
-        }
-        (PartialAggregation::IntegerCounts(counts), Some(order)) => {
-            Some(counts.select_buckets(size, min_count, order))
-        }
-        _ => None,
-    })
-}
-
 fn find_bucket<'a>(buckets: &'a [PartialBucket], key: &BucketKey) -> Option<&'a PartialBucket> {
     buckets.binary_search_by(|bucket| bucket.key.cmp(key)).ok().map(|index| &buckets[index])
 }
@@ -255,7 +230,12 @@ impl Finalizer<'_> {
                 AggregationResult::SingleBucket(self.finalize_bucket(aggregation, &candidate, parent)?)
             }
             AggregationKind::Terms(terms)
-                if let Some((buckets, other_count)) = select_counted_buckets(terms, partial)? =>
+                if let Some(order) = terms.find_term_order()
+                    && let Some((buckets, other_count)) = partial.select_counted_buckets(
+                        terms.size as usize,
+                        terms.min_doc_count,
+                        order,
+                    )? =>
             {
                 let mut result = self.finalize_buckets(aggregation, &buckets, parent)?;
                 if let AggregationResult::Buckets { other_doc_count, .. } = &mut result {

@@ -277,13 +277,34 @@ impl IntegerCounts {
         let counts = self.resolve_pending_keys();
         let is_descending = order.0 == Some(SortOrder::Descending);
         let count_bound = if is_descending { counts.find_count_bound(size) } else { 0 };
-        let (selected, _) =
-            select_terms(counts.list_counts(count_bound.max(1)), size, min_count, order, i64::cmp);
+        let (selected, _) = select_terms(
+            counts.list_counts(count_bound.max(min_count).max(1)),
+            size,
+            min_count,
+            order,
+            i64::cmp,
+        );
         let sum_block = |block: &[u8]| u64::from(block.iter().map(|&count| u16::from(count)).sum::<u16>());
         let dense_total: u64 = counts.dense_counts.chunks(256).map(sum_block).sum();
         let other_count = dense_total + counts.sparse_counts.values().sum::<u64>()
             - selected.iter().map(|entry| entry.1).sum::<u64>();
         (selected.into_iter().map(create_bucket).collect(), other_count)
+    }
+
+    /// One bucket for each of `keys` that has a count.
+    pub fn find_buckets(&self, keys: &[BucketKey]) -> Vec<PartialBucket> {
+        let counts = self.resolve_pending_keys();
+        let mut integers = Vec::from_iter(keys.iter().filter_map(|key| match key {
+            BucketKey::Value(Value::Integer(integer)) => Some(*integer),
+            _ => None,
+        }));
+        integers.sort_unstable();
+        integers.dedup();
+        let count_key = |key: i64| {
+            let dense_count = counts.dense_counts.get(counts.get_slot_index(key)).copied().unwrap_or(0);
+            (key, u64::from(dense_count) + counts.sparse_counts.get(&key).unwrap_or(&0))
+        };
+        integers.into_iter().map(count_key).filter(|entry| entry.1 > 0).map(create_bucket).collect()
     }
 
     /// A count that over `size` keys have, or else 0.

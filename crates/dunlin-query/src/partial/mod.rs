@@ -1,11 +1,13 @@
 //! The mergeable result of a search on some segments.
 //!
 //! Invariant: merging is commutative and associative, so neither the split of rows into segments nor the
-//! order of merges changes the final result. Nothing is truncated that a later merge could need.
+//! order of merges changes the final result. Nothing is truncated that a later merge could need, unless
+//! the root can detect that it was needed: see [`pruned_terms`].
 
 mod distinct;
 pub(crate) mod hit_order;
 mod integer_counts;
+mod pruned_terms;
 mod quantiles;
 mod ranks;
 mod sum;
@@ -20,6 +22,7 @@ pub(crate) use distinct::DistinctSketch;
 use dunlin_core::{Error, Result, format_error, is_step_interrupted};
 use hit_order::{HitOrder, collapse_hits, compare_with_missing};
 pub(crate) use integer_counts::IntegerCounts;
+pub(crate) use pruned_terms::{GroupPruning, PrunedTerms};
 pub(crate) use quantiles::QuantileSketch;
 pub(crate) use ranks::{RankCounts, sort_thresholds};
 use serde::{Deserialize, Serialize};
@@ -28,7 +31,7 @@ pub(crate) use term_counts::{TermCounts, TermRun};
 pub(crate) use term_selection::TermOrder;
 use term_selection::select_terms;
 
-use crate::request::nested_terms::MAX_SINGLE_PASS_BYTES;
+use crate::request::nested_terms::{MAX_SINGLE_PASS_BYTES, MAX_SINGLE_PASS_KEY_COUNT};
 use crate::{
     Aggregation, AggregationKind, BucketKey, CompositeAggregation, Hit, ScoringStatistics, SearchRequest,
     TermStatistics, Value, ValueKinds,
@@ -49,8 +52,13 @@ pub struct PartialResult {
     pub(crate) aggregations: Vec<PartialAggregation>,
     /// For each of `SearchRequest::collect_zero_count_terms`, the terms of all rows in the time range.
     pub(crate) term_lists: Vec<PartialAggregation>,
-    /// The heap size of `aggregations` and `term_lists`.
+    /// By index into `aggregations`, which lacks these rows.
+    pub(crate) pruned_terms: BTreeMap<u32, PrunedTerms>,
+    /// The heap size of the three fields above.
     pub(crate) aggregation_bytes: usize,
+    /// The sum of `aggregation_bytes` over the segments that this node has merged, which measures its work.
+    #[serde(skip)]
+    pub(crate) collected_bytes: usize,
     pub(crate) statistics: ScoringStatistics,
     pub(crate) fields: BTreeMap<String, ValueKinds>,
 }
@@ -136,6 +144,12 @@ impl PartialResult {
         for (terms, others) in self.term_lists.iter_mut().zip(&other.term_lists) {
             added_bytes += terms.merge(others, None);
         }
+        for (index, others) in &other.pruned_terms {
+            let terms = self.pruned_terms.entry(*index).or_default();
+            added_bytes -= terms.get_heap_size() as isize;
+            terms.merge(others);
+            added_bytes += terms.get_heap_size() as isize;
+        }
         self.aggregation_bytes = self.aggregation_bytes.saturating_add_signed(added_bytes);
         self.statistics.merge(&other.statistics);
         for (path, kinds) in &other.fields {
@@ -144,13 +158,17 @@ impl PartialResult {
                 None => drop(self.fields.insert(path.clone(), *kinds)),
             }
         }
+        self.collected_bytes = self.collected_bytes.saturating_add(other.collected_bytes);
+        let is_large = self.aggregation_bytes > MAX_SINGLE_PASS_BYTES;
         let has_excess_keys = |(partial, aggregation): (&PartialAggregation, &Aggregation)| {
             matches!((partial, aggregation.get_single_pass_key_limit()),
-                (PartialAggregation::Buckets(buckets), Some(limit)) if buckets.len() > limit)
+                (PartialAggregation::Buckets(buckets), Some(limit))
+                    if buckets.len() > limit && (is_large || buckets.len() > MAX_SINGLE_PASS_KEY_COUNT))
         };
-        if self.aggregation_bytes > MAX_SINGLE_PASS_BYTES
-            && (self.aggregation_bytes > request.get_max_aggregation_bytes()
-                || self.aggregations.iter().zip(&request.aggregations).any(has_excess_keys))
+        // The responses of other nodes are complete already, so a restart would save nothing on them.
+        if is_large && self.aggregation_bytes > request.get_max_aggregation_bytes()
+            || self.collected_bytes > MAX_SINGLE_PASS_BYTES
+                && self.aggregations.iter().zip(&request.aggregations).any(has_excess_keys)
         {
             Err(create_memory_error())
         } else {
@@ -326,6 +344,30 @@ impl PartialAggregation {
             Self::Ranks(counts) => counts.get_heap_size(),
             Self::Quantiles(sketch) => sketch.get_heap_size(),
             Self::TopHits { hits, .. } => hits.get_heap_size(),
+        }
+    }
+
+    /// See [`select_terms`]. `None` if the buckets cannot be selected without creating all of them.
+    pub fn select_counted_buckets(
+        &self,
+        size: usize,
+        min_count: u64,
+        order: TermOrder,
+    ) -> Result<Option<(Vec<PartialBucket>, u64)>> {
+        Ok(match self {
+            Self::TermCounts(counts) => Some(counts.select_buckets(size, min_count, order)?),
+            Self::IntegerCounts(counts) => Some(counts.select_buckets(size, min_count, order)),
+            _ => None,
+        })
+    }
+
+    /// Where [`Self::select_counted_buckets`] applies: one bucket for each of `keys` that has rows, in no order.
+    fn find_counted_buckets(&self, keys: &[BucketKey]) -> Vec<PartialBucket> {
+        match self {
+            _ if keys.is_empty() => Vec::new(),
+            Self::TermCounts(counts) => counts.find_buckets(keys),
+            Self::IntegerCounts(counts) => counts.find_buckets(keys),
+            _ => Vec::new(),
         }
     }
 

@@ -12,7 +12,7 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use dunlin_core::{Result, format_error, is_job_cancelled};
+use dunlin_core::{HashSet, Result, format_error, is_job_cancelled};
 use serde::{Deserialize, Serialize};
 use unsorted::UnsortedTerms;
 
@@ -322,6 +322,22 @@ impl TermCounts {
         entries.into_iter().map(Entry::create_bucket).collect()
     }
 
+    /// One bucket for each of `keys` that has a count, in no order.
+    pub fn find_buckets(&self, keys: &[BucketKey]) -> Vec<PartialBucket> {
+        let terms = HashSet::from_iter(keys.iter().filter_map(|key| match key {
+            BucketKey::Value(Value::String(term)) => Some(term.as_bytes()),
+            _ => None,
+        }));
+        let mut run = self.merge_runs(|| false).expect("is_cancelled is always false");
+        if let Some(unsorted) = self.join_unsorted_terms(&run) {
+            run = Arc::new(unsorted.find_terms(terms.iter().copied()));
+        }
+        run.list_entries(0)
+            .filter(|entry| terms.contains(entry.get_term()))
+            .map(Entry::create_bucket)
+            .collect()
+    }
+
     /// See [`select_terms`].
     pub fn select_buckets(
         &self,
@@ -338,8 +354,9 @@ impl TermCounts {
             let entries = selected.into_iter().filter_map(|(index, _)| run.get_entry(index));
             return Ok((entries.map(Entry::create_bucket).collect(), other_count));
         };
-        let frequent_terms =
-            (order.0 == Some(SortOrder::Descending)).then(|| terms.find_frequent_terms(size)).flatten();
+        let frequent_terms = (order.0 == Some(SortOrder::Descending))
+            .then(|| terms.find_frequent_terms(size, min_count))
+            .flatten();
         if let Some((terms, total)) = frequent_terms {
             let counts = terms.list_entries(0).map(|entry| (entry, entry.count));
             let (selected, _) = select_terms(counts, size, min_count, order, Entry::compare_terms);
@@ -372,7 +389,7 @@ mod tests {
                 *expected.entry(term).or_default() += count;
             }
             bounded_count +=
-                usize::from(counts.unsorted.as_ref().unwrap().find_frequent_terms(size).is_some());
+                usize::from(counts.unsorted.as_ref().unwrap().find_frequent_terms(size, 1).is_some());
             let (order, min_count) = ((Some(SortOrder::Descending), SortOrder::Ascending), random.u64(1..4));
             let (buckets, other_count) = counts.select_buckets(size, min_count, order).unwrap();
             let entries = expected.iter().map(|(term, &count)| (term, count));

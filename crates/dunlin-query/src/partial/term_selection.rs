@@ -2,10 +2,25 @@
 
 use std::cmp::Ordering;
 
-use crate::SortOrder;
+use crate::{BucketOrder, SortOrder, TermsAggregation};
 
 /// The order by count, if any, and then by key.
 pub(crate) type TermOrder = (Option<SortOrder>, SortOrder);
+
+impl TermsAggregation {
+    /// The order by count, if any, and then by key, if those alone select the buckets.
+    pub(crate) fn find_term_order(&self) -> Option<TermOrder> {
+        let mut count_order = self.order.is_empty().then_some(SortOrder::Descending);
+        for BucketOrder { path, order } in &self.order {
+            match path.as_str() {
+                "_count" => count_order = count_order.or(Some(*order)),
+                "_key" => return (self.min_doc_count > 0).then_some((count_order, *order)),
+                _ => return None,
+            }
+        }
+        (self.min_doc_count > 0).then_some((count_order, SortOrder::Ascending))
+    }
+}
 
 /// Returns the first `size` of `counts` that have at least `min_count`, in ascending order of key, and the sum of all
 /// other counts. The keys of `counts` are distinct.

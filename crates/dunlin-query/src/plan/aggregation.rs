@@ -16,7 +16,7 @@ use crate::conversion::Conversion;
 use crate::cursor::read_cursor_value;
 use crate::matcher::TermMatcher;
 use crate::partial::hit_order::HitOrder;
-use crate::partial::sort_thresholds;
+use crate::partial::{GroupPruning, sort_thresholds};
 use crate::*;
 
 const DEFAULT_DATES: Conversion = Conversion::Date { format: None, has_nanoseconds: false };
@@ -42,6 +42,8 @@ pub(crate) struct AggregationPlan {
     pub selected_keys: Option<Vec<Value>>,
     /// See [`Aggregation::get_single_pass_key_limit`]. It applies only at the top level.
     pub single_pass_key_limit: Option<usize>,
+    /// Only at the top level.
+    pub group_pruning: Option<GroupPruning>,
     /// Each key extends the path hash for `children`.
     pub hashes_keys: bool,
     /// For `multi_terms`: the only child is the next source, whose buckets replace those of this one.
@@ -57,6 +59,7 @@ impl AggregationPlan {
             selected_hashes: None,
             selected_keys: None,
             single_pass_key_limit: None,
+            group_pruning: None,
             hashes_keys: false,
             joins_child_keys: false,
         }

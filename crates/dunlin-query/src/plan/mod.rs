@@ -21,6 +21,7 @@ pub(crate) mod tokenless;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::hash::Hash;
 use std::sync::Arc;
 
 use aggregation::{AggregationPlan, HitPlan};
@@ -165,6 +166,7 @@ fn clear_final_options(aggregations: &mut [Aggregation]) {
         clear_final_options(&mut aggregation.children);
         match &mut aggregation.kind {
             AggregationKind::Terms(terms) => {
+                terms.pruning = Default::default();
                 (terms.size, terms.order, terms.min_doc_count) = (0, Vec::new(), terms.min_doc_count.min(1));
             }
             AggregationKind::DateHistogram(histogram) => {
@@ -240,7 +242,11 @@ impl SearchPlan {
         let post_filter =
             request.post_filter.as_ref().map(|query| compiler.compile_query(query)).transpose()?;
         let hits = compiler.compile_request_hits(&request)?;
-        let aggregations = compiler.compile_aggregations(&request.aggregations)?;
+        let mut aggregations = compiler.compile_aggregations(&request.aggregations)?;
+        for (plan, aggregation) in aggregations.iter_mut().zip(&request.aggregations) {
+            plan.group_pruning = aggregation.find_group_pruning();
+            plan.group_pruning.hash(&mut compiler.resolver.hasher);
+        }
         let compile_term_list = |terms| {
             let operation = compiler.compile_terms(terms)?;
             compiler.compile_terms_levels(terms, operation, Vec::new())

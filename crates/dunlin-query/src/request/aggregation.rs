@@ -157,6 +157,19 @@ pub struct TermsAggregation {
     pub selected_keys: Option<Vec<crate::Value>>,
     /// The index and the count of hash partitions. Only the keys of that partition are collected.
     pub key_partition: Option<(u32, u32)>,
+    pub pruning: TermPruning,
+}
+
+/// Which keys a partial result may omit. See [`SearchRequest::create_pruning_request`](super::SearchRequest::create_pruning_request).
+#[derive(Clone, Debug, Default, PartialEq, Hash, Serialize, Deserialize)]
+pub enum TermPruning {
+    #[default]
+    Disabled,
+    Unguided,
+    /// An earlier pass has found that these keys may be selected, so none of them is omitted.
+    Guided {
+        required_keys: Vec<crate::Value>,
+    },
 }
 
 impl TermsAggregation {
@@ -176,6 +189,7 @@ impl TermsAggregation {
             selected_hashes: None,
             selected_keys: None,
             key_partition: None,
+            pruning: TermPruning::Disabled,
         }
     }
 }

@@ -15,6 +15,9 @@ pub(crate) const ROOT_PATH_HASH: u64 = 0;
 /// Past this, most of a single pass would build buckets that are not selected. See `journal/nested-terms.md`.
 pub(crate) const MAX_SINGLE_PASS_BYTES: usize = 512 << 10;
 
+/// With more keys, each segment's buckets cost more than two further passes over it, even if they merge into few bytes.
+pub(crate) const MAX_SINGLE_PASS_KEY_COUNT: usize = 1_024;
+
 /// Looking up more keys in each row group would cost about as much as hashing its dictionary.
 const MAX_LISTED_KEY_COUNT: usize = 128;
 

@@ -152,6 +152,11 @@ impl RootSearch<'_> {
         }
         let mut slot = InlineSlot::new(ticket);
         slot.acquire().await;
+        if let Some(request) = &merged.resolve_pruned_terms()?.map(Arc::new) {
+            drop((slot, merged));
+            return Box::pin(RootSearch { request, ..*self }.merge_shard_results(fan_out, known, is_current))
+                .await;
+        }
         let result = merged.finalize_result()?;
         let (fetch, mut rows) = (
             node.fetch_hit_rows(
@@ -276,6 +281,7 @@ impl SearcherNode {
                 result = run_distributed(&execution, &local_tasks, &groups, &mut slot) => result?,
                 never = async { Box::pin(self.views.renew_leases(&snapshot)).await } => match never {},
             }
+            execution.prune_terms(&mut slot).await?;
             let result = execution.into_response().result;
             let hit_ids: HashSet<_> = result.get_hits().iter().map(|hit| hit.segment).collect();
             let mut hit_segments = placement.tasks;

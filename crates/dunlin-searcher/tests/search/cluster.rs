@@ -251,14 +251,26 @@ impl TestCluster {
         row_count: u32,
         residence: Residence,
     ) -> SegmentId {
+        self.add_segment_with_fields(index, (shard, row_count), residence, |_| String::new()).await
+    }
+
+    /// `format_fields` returns further members of a row, each after a comma.
+    pub async fn add_segment_with_fields(
+        &mut self,
+        index: &IndexMetadata,
+        (shard, row_count): (u16, u32),
+        residence: Residence,
+        format_fields: impl Fn(u32) -> String,
+    ) -> SegmentId {
         self.next_segment_number += 1;
         let id = SegmentId { shard: ShardId(shard), epoch: Epoch(1), number: self.next_segment_number };
         let first_timestamp = self.next_timestamp;
         for row in 0..row_count {
             let (is_error, trace) = (row % 7 == 0, self.environment.generate_random_u64());
             let source = format!(
-                r#"{{"level":"{}","trace":"{trace:016x}"}}"#,
-                if is_error { "error" } else { "info" }
+                r#"{{"level":"{}","trace":"{trace:016x}"{}}}"#,
+                if is_error { "error" } else { "info" },
+                format_fields(row)
             );
             self.rows
                 .insert(self.next_timestamp, Row { index: index.uuid, segment: id, row, is_error, source });

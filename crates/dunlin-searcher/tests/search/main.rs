@@ -14,6 +14,7 @@ mod phases;
 mod placement;
 mod points_in_time;
 mod progress;
+mod pruned_terms;
 mod runs;
 mod stale_results;
 mod structure;

@@ -72,6 +72,7 @@ fn draw_searcher_config(random: &mut Rng, core_count: u64) -> SearcherConfig {
     SearcherConfig {
         result_cache_bytes: random.u64(256 << 10..16 << 20),
         reader_cache_bytes: random.u64(256 << 10..16 << 20),
+        min_pruned_terms_bytes: random.usize(..256),
         min_set_index_count: random.usize(3..10),
         min_combined_segment_count: random.usize(2..5),
         min_indexed_segment_rows: random.u32(1..200),

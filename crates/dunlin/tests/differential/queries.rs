@@ -272,6 +272,14 @@ impl<'a> Generator<'a> {
             let body = json!({"query": {"match": {"message": self.choose(&WORDS)}}, "size": self.choose(&[1, 3]), "_source": false});
             return Request { path: format!("/{}/_search", self.target), reference_body: body.clone(), body };
         }
+        // Leaves omit the rare keys of recent rows.
+        if self.draw_percent(4) {
+            let range = json!({"range": {"@timestamp": {"gte": self.corpus.end_time - 30 * MINUTE}}});
+            let field = if self.random.bool() { "user".to_owned() } else { self.choose_keyword_name("host") };
+            let terms = json!({"terms": {"field": field, "size": self.choose(&[1, 2, 5])}});
+            let body = json!({"query": range, "size": 0, "aggs": {"first": terms}});
+            return Request { path: format!("/{}/_search", self.target), reference_body: body.clone(), body };
+        }
         // Dashboards have the shapes that runs, projections and stored counts answer.
         let is_dashboard = self.draw_percent(35);
         let mut filter =

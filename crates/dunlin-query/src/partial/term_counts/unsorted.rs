@@ -179,9 +179,10 @@ impl UnsortedTerms {
         DistinctTerms { source: self, filter, combined }
     }
 
-    /// Distinct terms among which are the `size` most frequent ones, and the sum of all counts. `None` if those do not
-    /// stand out. The sum of the counts in a slot of hashes bounds each one, so the text of other terms is never read.
-    pub fn find_frequent_terms(&self, size: usize) -> Option<(TermRun, u64)> {
+    /// Distinct terms among which are the `size` most frequent ones of those that have `min_count`, and the sum of all counts.
+    /// `None` if those do not stand out. The sum of the counts in a slot of hashes bounds each one, so the text of other terms
+    /// is never read.
+    pub fn find_frequent_terms(&self, size: usize, min_count: u64) -> Option<(TermRun, u64)> {
         let slot_count = self
             .list_blocks()
             .map(|block| block.hashes.len())
@@ -197,11 +198,23 @@ impl UnsortedTerms {
                     (slot.saturating_add(count.try_into().unwrap_or(u32::MAX)), total.saturating_add(count));
             }
         }
-        let min_count = *slots.clone().select_nth_unstable_by(rank, |left, right| right.cmp(left)).1;
+        let min_count = u32::try_from(min_count).unwrap_or(u32::MAX);
+        let mut sums = slots.clone();
+        sums.retain(|&sum| sum >= min_count);
+        let min_sum = match rank < sums.len() {
+            true => *sums.select_nth_unstable_by(rank, |left, right| right.cmp(left)).1,
+            false => min_count,
+        };
         let terms =
-            self.combine_selected_terms(|hash| slots[hash as usize & (slot_count - 1)] >= min_count).terms;
-        let frequent_count = terms.entries.iter().filter(|entry| entry.1 >= min_count.into()).count();
-        (frequent_count >= size).then_some((terms, total))
+            self.combine_selected_terms(|hash| slots[hash as usize & (slot_count - 1)] >= min_sum).terms;
+        let frequent_count = terms.entries.iter().filter(|entry| entry.1 >= min_sum.into()).count();
+        (min_sum == min_count || frequent_count >= size).then_some((terms, total))
+    }
+
+    /// Distinct terms in no order, among which are all of `terms` that have a count.
+    pub fn find_terms<'a>(&self, terms: impl Iterator<Item = &'a [u8]>) -> TermRun {
+        let hashes = HashSet::from_iter(terms.map(|term| xxh3_64(term) as u32));
+        self.combine_selected_terms(|hash| hashes.contains(&hash)).terms
     }
 
     /// Each term whose hash is selected, once.
