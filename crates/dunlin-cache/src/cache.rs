@@ -1,29 +1,21 @@
-//! The memory tier and the cache's public interface.
+//! The cache's public interface.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_core::{ChunkRange, Environment, HashSet, SegmentId, ShardId};
-use foldhash::fast::FixedState;
-use parking_lot::Mutex;
-use quick_cache::sync::Cache;
-use quick_cache::{Lifecycle, OptionsBuilder, Weighter};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use crate::disk_tier::DiskTier;
+use crate::memory_tier::{InsertOptions, MemoryTier};
 use crate::metrics::Metrics;
 use crate::{CacheDisk, CacheStatistics};
 
-/// The key, the table slot and the allocation headers of an entry.
-const ENTRY_OVERHEAD_BYTES: u64 = 160;
-/// An entry must fit in one shard of the memory tier.
-const MIN_SHARD_BYTES: u64 = 64 << 20;
 const MIN_QUEUE_BYTES: u64 = 32 << 20;
 const MAX_QUEUE_BYTES: u64 = 64 << 20;
 /// A purge scans the whole memory tier, so removals are batched.
 const PURGE_DELAY: Duration = Duration::from_secs(1);
-
-type ChunkKey = (SegmentId, ChunkRange);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CacheConfig {
@@ -34,43 +26,13 @@ pub struct CacheConfig {
     pub disk_bytes: u64,
 }
 
-#[derive(Clone)]
-struct CachedChunk {
-    bytes: Bytes,
-    /// Whether its eviction inserts it in the disk tier.
-    is_written_back: bool,
-}
-
-#[derive(Clone)]
-struct ChunkWeighter;
-
-impl Weighter<ChunkKey, CachedChunk> for ChunkWeighter {
-    fn weight(&self, _: &ChunkKey, chunk: &CachedChunk) -> u64 {
-        chunk.bytes.len() as u64 + ENTRY_OVERHEAD_BYTES
-    }
-}
-
-/// It runs under a lock of the memory tier, which the disk tier never takes.
-#[derive(Clone)]
-struct WriteBack(Option<Arc<DiskTier>>);
-
-impl Lifecycle<ChunkKey, CachedChunk> for WriteBack {
-    type RequestState = ();
-
-    fn on_evict(&self, (): &mut (), (segment, range): ChunkKey, chunk: CachedChunk) {
-        if let Some(disk) = self.0.as_ref().filter(|_| chunk.is_written_back) {
-            disk.insert_entry(segment, range.offset, chunk.bytes);
-        }
-    }
-}
-
 /// Clones share the cache. An idle cache has no task, buffer or open file.
 #[derive(Clone)]
 pub struct ByteCache(Arc<Inner>);
 
 struct Inner {
     environment: Environment,
-    memory: Cache<ChunkKey, CachedChunk, ChunkWeighter, FixedState, WriteBack>,
+    memory: RwLock<MemoryTier>,
     memory_capacity: u64,
     /// The reserved and the withheld bytes of `memory_capacity`.
     deductions: Mutex<[u64; 2]>,
@@ -83,10 +45,6 @@ impl ByteCache {
     /// Registers metrics in `environment`, so create one cache per node and clone it.
     pub fn new(environment: Environment, config: CacheConfig, disk: Option<Arc<dyn CacheDisk>>) -> Self {
         let metrics = Metrics::new(&environment);
-        // The library's default shard count depends on the machine, which would break replay.
-        let shard_count = 1 << (config.memory_bytes / MIN_SHARD_BYTES).clamp(1, 16).ilog2();
-        let options = OptionsBuilder::new().shards(shard_count).weight_capacity(config.memory_bytes).build();
-        let options = options.expect("weight_capacity is set");
         let queue_capacity = (config.memory_bytes / 4).clamp(MIN_QUEUE_BYTES, MAX_QUEUE_BYTES);
         let disk = disk.filter(|_| config.disk_bytes > 0).map(|disk| {
             Arc::new(DiskTier::new(
@@ -97,11 +55,11 @@ impl ByteCache {
                 metrics.clone(),
             ))
         });
-        let memory =
-            Cache::with_options(options, ChunkWeighter, FixedState::default(), WriteBack(disk.clone()));
+        let mut memory = MemoryTier::default();
+        memory.capacity = config.memory_bytes;
         Self(Arc::new(Inner {
             environment,
-            memory,
+            memory: RwLock::new(memory),
             memory_capacity: config.memory_bytes,
             deductions: Mutex::default(),
             disk,
@@ -113,7 +71,12 @@ impl ByteCache {
     /// Finds an entry of exactly `chunk` in the memory tier.
     #[inline]
     pub fn get_from_memory(&self, segment: SegmentId, chunk: ChunkRange) -> Option<Bytes> {
-        let bytes = self.0.memory.get(&(segment, chunk)).map(|chunk| chunk.bytes);
+        let (key, memory) = ((segment, chunk), self.0.memory.read());
+        let (bytes, is_new_use) = memory.find_chunk(&key).map(|(bytes, flag)| (bytes.clone(), flag)).unzip();
+        drop(memory);
+        if is_new_use == Some(true) {
+            self.0.memory.write().record_use(key);
+        }
         let metrics = &self.0.metrics;
         if bytes.is_some() { &metrics.memory_hits } else { &metrics.memory_misses }.inc();
         bytes
@@ -121,7 +84,42 @@ impl ByteCache {
 
     /// Whether the memory tier has `chunk`. It does not count as a use.
     pub fn is_in_memory(&self, segment: SegmentId, chunk: ChunkRange) -> bool {
-        self.0.memory.contains_key(&(segment, chunk))
+        self.0.memory.read().find_chunk(&(segment, chunk)).is_some()
+    }
+
+    /// Makes those of `chunks` that are in memory count as idle for at most `idle_time`.
+    pub fn renew_in_memory(
+        &self,
+        segment: SegmentId,
+        chunks: impl Iterator<Item = ChunkRange>,
+        idle_time: Duration,
+    ) {
+        let mut memory = self.lock_memory();
+        chunks.for_each(|chunk| memory.limit_idle_time((segment, chunk), idle_time));
+    }
+
+    /// Whether the memory tier would keep `chunks` for `idle_time` without a use. A load that no search waits for is
+    /// otherwise wasted, or evicts chunks that are used more often.
+    pub fn has_room(&self, chunks: impl Iterator<Item = ChunkRange>, idle_time: Duration) -> bool {
+        self.lock_memory().has_room(chunks, idle_time)
+    }
+
+    fn lock_memory(&self) -> RwLockWriteGuard<'_, MemoryTier> {
+        let mut memory = self.0.memory.write();
+        memory.advance_clock(self.0.environment.get_monotonic_time());
+        memory
+    }
+
+    fn evict_excess(&self, mut memory: RwLockWriteGuard<'_, MemoryTier>) {
+        let evicted = memory.evict_excess();
+        self.0.metrics.memory_bytes.set(memory.weight as i64);
+        drop(memory);
+        for ((segment, chunk), entry) in evicted {
+            self.0.metrics.evicted_bytes.inc_by(chunk.length.into());
+            if entry.is_written_back {
+                self.insert_on_disk(segment, chunk.offset, entry.bytes);
+            }
+        }
     }
 
     /// Reads `chunk` from any one entry of the disk tier that contains it, even if that entry is still
@@ -152,22 +150,28 @@ impl ByteCache {
 
     /// Inserts one chunk in the memory tier only, and returns the cached copy.
     pub fn insert_in_memory(&self, segment: SegmentId, offset: u64, bytes: Bytes) -> Bytes {
-        self.insert_chunk(segment, offset, CachedChunk { bytes, is_written_back: false })
+        self.insert_chunk(segment, offset, bytes, InsertOptions::default())
     }
 
-    /// As `insert_in_memory`, but the chunk moves to the disk tier when it is evicted. So a cache that has room in memory
-    /// writes nothing, and the tiers' capacities add up.
-    pub fn insert_with_write_back(&self, segment: SegmentId, offset: u64, bytes: Bytes) -> Bytes {
-        self.insert_chunk(segment, offset, CachedChunk { bytes, is_written_back: true })
-    }
-
-    fn insert_chunk(&self, segment: SegmentId, offset: u64, mut chunk: CachedChunk) -> Bytes {
-        let Ok(length) = u32::try_from(chunk.bytes.len()) else { return chunk.bytes };
+    /// As `insert_in_memory`, with other `options`.
+    pub fn insert_chunk(
+        &self,
+        segment: SegmentId,
+        offset: u64,
+        bytes: Bytes,
+        options: InsertOptions,
+    ) -> Bytes {
+        let Ok(length) = u32::try_from(bytes.len()) else { return bytes };
         // `bytes` may be a slice of a larger buffer, which would stay allocated without being counted.
-        chunk.bytes = Bytes::copy_from_slice(&chunk.bytes);
-        let bytes = chunk.bytes.clone();
-        self.0.memory.insert((segment, ChunkRange { offset, length }), chunk);
-        self.0.metrics.memory_bytes.set(self.0.memory.weight() as i64);
+        let (bytes, chunk) = (Bytes::copy_from_slice(&bytes), ChunkRange { offset, length });
+        let mut memory = self.lock_memory();
+        if !memory.is_oversized(chunk) {
+            memory.insert_chunk((segment, chunk), bytes.clone(), options);
+            self.evict_excess(memory);
+        } else if options.is_written_back {
+            drop(memory);
+            self.insert_on_disk(segment, offset, bytes.clone());
+        }
         bytes
     }
 
@@ -214,12 +218,12 @@ impl ByteCache {
             self.0.environment.spawn_task(async move {
                 inner.environment.sleep(PURGE_DELAY).await;
                 let segments = std::mem::take(&mut *inner.removed_segments.lock());
-                inner.memory.retain(|(segment, _), _| !segments.contains(segment));
+                inner.memory.write().remove_segments(|segment| segments.contains(&segment));
                 // An eviction during the delay may have written some of their chunks back.
                 if let Some(disk) = &inner.disk {
                     segments.iter().for_each(|segment| disk.remove_segment(*segment));
                 }
-                inner.metrics.memory_bytes.set(inner.memory.weight() as i64);
+                inner.metrics.memory_bytes.set(inner.memory.read().weight as i64);
             });
         }
     }
@@ -237,11 +241,9 @@ impl ByteCache {
     fn replace_deduction(&self, index: usize, byte_count: u64) {
         let mut deductions = self.0.deductions.lock();
         deductions[index] = byte_count;
-        let capacity = self.0.memory_capacity.saturating_sub(deductions.iter().sum());
-        if capacity != self.0.memory.capacity() {
-            self.0.memory.set_capacity(capacity);
-            self.0.metrics.memory_bytes.set(self.0.memory.weight() as i64);
-        }
+        let mut memory = self.lock_memory();
+        memory.capacity = self.0.memory_capacity.saturating_sub(deductions.iter().sum());
+        self.evict_excess(memory);
     }
 
     /// It includes the reserved memory.
@@ -251,7 +253,7 @@ impl ByteCache {
 
     /// The capacity of the memory tier less the reserved memory.
     pub fn get_unreserved_capacity(&self) -> u64 {
-        self.0.memory.capacity()
+        self.0.memory.read().capacity
     }
 
     /// 0 without a disk tier.

@@ -8,9 +8,11 @@ mod cache;
 mod disk;
 mod disk_index;
 mod disk_tier;
+mod memory_tier;
 mod metrics;
 
 pub use bounded_cache::{BoundedCache, create_cache};
 pub use cache::{ByteCache, CacheConfig};
 pub use disk::{CacheDisk, FileDisk, FileId, FileWrite, MemoryDisk};
+pub use memory_tier::{InsertOptions, MAX_SMALL_CHUNK_BYTES};
 pub use metrics::CacheStatistics;

@@ -181,7 +181,7 @@ async fn random_faults_never_give_wrong_bytes_and_replay_exactly() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn scan_of_unrepeated_chunks_evicts_under_a_tenth_of_the_used_ones() {
     let (_, cache) = create_cache(32 * MIB, 0, MemoryDisk::default());
     let chunk = ChunkRange { offset: 0, length: 32 << 10 };
@@ -265,7 +265,8 @@ async fn writes_a_chunk_back_only_when_memory_evicts_it() {
     let (environment, cache) = create_cache(MIB, 100 * MIB, disk.clone());
     for number in 0..40 {
         let segment = create_segment_id(number);
-        cache.insert_with_write_back(segment, 0, generate_bytes(segment, SMALL_CHUNK));
+        let options = InsertOptions { is_written_back: true, ..InsertOptions::default() };
+        cache.insert_chunk(segment, 0, generate_bytes(segment, SMALL_CHUNK), options);
         wait_for_writes(&environment, &cache).await;
         assert!(number > 8 || disk.count_bytes() == 0);
     }
@@ -278,4 +279,63 @@ async fn writes_a_chunk_back_only_when_memory_evicts_it() {
     cache.set_reserved_memory(MIB);
     environment.sleep(Duration::from_secs(2)).await;
     assert_eq!(disk.count_bytes(), 0);
+}
+
+const COLUMN_CHUNK: ChunkRange = ChunkRange { offset: 0, length: 32 << 10 };
+const LARGE_CHUNK: ChunkRange = ChunkRange { offset: MIB, length: 512 << 10 };
+
+fn insert_recent_chunk(cache: &ByteCache, number: u64, chunk: ChunkRange) {
+    let (bytes, options) = (
+        vec![0; chunk.length as usize].into(),
+        InsertOptions { expects_reuse: true, is_written_back: false },
+    );
+    cache.insert_chunk(create_segment_id(number), chunk.offset, bytes, options);
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_chunks_that_are_read_once_evict_neither_columns_nor_large_chunks_in_use() {
+    let (environment, cache) = create_cache(16 * MIB, 0, MemoryDisk::default());
+    (0..256).for_each(|number| insert_recent_chunk(&cache, number, COLUMN_CHUNK));
+    insert_recent_chunk(&cache, 0, LARGE_CHUNK);
+    // Three times the capacity passes through the cache while the columns are idle.
+    for number in 1..=96 {
+        environment.sleep(Duration::from_secs(1)).await;
+        insert_recent_chunk(&cache, number, LARGE_CHUNK);
+        assert!(cache.get_from_memory(create_segment_id(0), LARGE_CHUNK).is_some());
+    }
+    assert!((0..256).all(|number| cache.is_in_memory(create_segment_id(number), COLUMN_CHUNK)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_cache_has_room_only_in_place_of_chunks_that_are_idle_for_longer() {
+    let (environment, cache) = create_cache(4 * MIB, 0, MemoryDisk::default());
+    let has_room = |chunk| cache.has_room([chunk].into_iter(), Duration::from_secs(10));
+    assert!(has_room(LARGE_CHUNK));
+    (0..200).for_each(|number| insert_recent_chunk(&cache, number, COLUMN_CHUNK));
+    for (seconds, expected) in [(9, [false, false]), (2, [true, false]), (70, [true, true])] {
+        environment.sleep(Duration::from_secs(seconds)).await;
+        assert_eq!([COLUMN_CHUNK, LARGE_CHUNK].map(has_room), expected);
+    }
+    for (idle_seconds, expected) in [(11, true), (9, false), (60, false)] {
+        for segment in (0..200).map(create_segment_id) {
+            cache.renew_in_memory(segment, [COLUMN_CHUNK].into_iter(), Duration::from_secs(idle_seconds));
+        }
+        assert_eq!(has_room(COLUMN_CHUNK), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scanned_chunk_that_returns_after_its_eviction_stays() {
+    let (environment, cache) = create_cache(4 * MIB, 0, MemoryDisk::default());
+    (0..200).for_each(|number| insert_recent_chunk(&cache, number, COLUMN_CHUNK));
+    let (segment, mut miss_count) = (create_segment_id(1_000), 0);
+    for number in 200..210 {
+        if cache.get_from_memory(segment, COLUMN_CHUNK).is_none() {
+            cache.insert_in_memory(segment, 0, generate_bytes(segment, COLUMN_CHUNK));
+            miss_count += 1;
+        }
+        environment.sleep(Duration::from_secs(10)).await;
+        insert_recent_chunk(&cache, number, COLUMN_CHUNK);
+    }
+    assert_eq!(miss_count, 2);
 }

@@ -614,6 +614,7 @@ impl SearcherNode {
     async fn run_admitted_leaf(&self, request: &LeafRequest, ticket: &Ticket) -> Result<LeafResponse> {
         let LeafRequest { header, request, indexes, kinds, tasks, time_ranges, allows_failures } = request;
         let units = self.load_meter.record_arrivals(tasks.iter().map(|task| task.placement.unit));
+        self.record_demand(tasks.iter());
         let serve = |deadline| async move {
             let mut slot = InlineSlot::new(ticket);
             slot.acquire().await;

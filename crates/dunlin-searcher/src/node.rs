@@ -6,7 +6,9 @@ use std::sync::{Arc, Weak};
 use dunlin_cache::BoundedCache;
 use dunlin_catalog::CatalogClient;
 use dunlin_cluster::Member;
-use dunlin_core::{Environment, IndexUuid, Result, SegmentId, SequenceNumber, ShardId};
+use dunlin_core::{
+    ChunkRange, Environment, IndexUuid, MonotonicTime, Result, SegmentId, SequenceNumber, ShardId,
+};
 use dunlin_protocol::Rpc;
 use dunlin_query::PartialResult;
 use dunlin_scheduler::{Isolation, Scheduler};
@@ -53,8 +55,8 @@ pub(crate) struct SearcherNode {
     pub seen_searches: BoundedCache<u64, ()>,
     /// How many searches on this root have seen each announced segment.
     pub prefetch_counts: BoundedCache<SegmentId, u32>,
-    /// How many requests for each segment have gone to its owner or its home since its last load.
-    pub miss_counts: BoundedCache<SegmentId, u32>,
+    /// How many requests that lacked a chunk have gone to its owner or its home, and the time of the first.
+    pub miss_counts: BoundedCache<(SegmentId, ChunkRange), (u32, MonotonicTime)>,
     /// Bounds those loads.
     pub background_loads: Arc<Semaphore>,
     /// By index and tenant, so that one tenant's overload makes no other wait.

@@ -1,7 +1,7 @@
 //! Gets the rows of hits from their shard's owner, when this node lacks their row groups.
 //!
 //! A row needs its whole group, about 2 MB, and most groups are fetched from only a few times. So a group is loaded,
-//! in the background, only once its segment's fetches have repeated. See `journal/owner-fetches.md`.
+//! in the background, only once its fetches have repeated. See `journal/owner-fetches.md`.
 //!
 //! Invariant: a job that the owner does not answer stays blocked, and loads its chunks as any other.
 
@@ -39,9 +39,8 @@ impl SearcherNode {
         else {
             return Vec::new();
         };
-        for job in jobs.iter().filter(|job| self.record_miss(job.source.segment, FETCH_COUNT_PER_LOAD)) {
-            self.start_background_load(job.list_missing_reads().collect(), FillCause::RepeatedFetch);
-        }
+        let reads = jobs.iter().flat_map(SegmentJob::list_missing_reads);
+        self.record_misses(reads, FETCH_COUNT_PER_LOAD, FillCause::RepeatedFetch);
         membership
             .get_rpc_client()
             .call(&owner.rpc_address, &request, OWNER_TIMEOUT)

@@ -27,10 +27,9 @@ fn load_whole_segment(node: &SearcherNode, task: &SegmentTask) {
     node.environment.spawn_task(async move { reads.prefetch_segment(&job).await });
 }
 
-/// Counts the search for warming, and starts to load those announced segments of `placement` whose unit this node serves.
+/// Starts to load those announced segments of `placement` whose unit this node serves.
 pub(crate) fn prefetch_announced_segments(execution: &Execution<'_>, placement: &Placement<'_>) {
     let (node, topology) = (execution.node, &placement.topology);
-    node.record_demand(placement, execution.request.size > 0);
     for task in placement
         .announced
         .iter()

@@ -4,7 +4,7 @@
 //! Invariants: each job ends exactly once, unless the whole request fails.
 //! No slot is held while a job waits for chunks or for a peer.
 
-use dunlin_core::{MonotonicTime, Result, SegmentId, format_error};
+use dunlin_core::{MonotonicTime, Result, format_error};
 use dunlin_scheduler::{InlineSlot, Ticket};
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -67,19 +67,30 @@ pub(crate) trait SegmentOperation: Sync {
 }
 
 impl SearcherNode {
-    /// Counts a request that lacked chunks of `segment` and was served elsewhere. Returns true once in `load_interval`.
-    pub(crate) fn record_miss(&self, segment: SegmentId, load_interval: u32) -> bool {
-        let miss_count = self.miss_counts.get(&segment).unwrap_or(0) + 1;
-        self.miss_counts.insert(segment, if miss_count < load_interval { miss_count } else { 0 });
-        miss_count >= load_interval
-    }
-
-    /// Does nothing while the limit of such loads is reached.
-    pub(crate) fn start_background_load(&self, reads: Vec<ChunkRead>, cause: FillCause) {
+    /// Counts a request that lacked `reads` and was served elsewhere. Starts to load the chunks that `min_miss_count` such
+    /// requests have lacked, if the cache would keep them until the next. No load starts while their limit is reached.
+    pub(crate) fn record_misses(
+        &self,
+        reads: impl Iterator<Item = ChunkRead>,
+        min_miss_count: u32,
+        cause: FillCause,
+    ) {
+        let (now, loader) = (self.environment.get_monotonic_time(), &self.reads.loader);
+        let is_repeated = |read: &ChunkRead| {
+            let key = (read.source.segment, read.chunk);
+            let (earlier_count, start_time) = self.miss_counts.get(&key).unwrap_or((0, now));
+            if earlier_count + 1 < min_miss_count {
+                self.miss_counts.insert(key, (earlier_count + 1, start_time));
+                return false;
+            }
+            self.miss_counts.remove(&key);
+            loader.cache.has_room([read.chunk].into_iter(), (now - start_time) / earlier_count.max(1) * 2)
+        };
+        let reads = Vec::from_iter(reads.filter(is_repeated));
         if !reads.is_empty()
             && let Ok(permit) = self.background_loads.clone().try_acquire_owned()
         {
-            let loader = self.reads.loader.clone();
+            let loader = loader.clone();
             self.environment.spawn_task(async move {
                 loader.load_paced(&reads, cause).await;
                 drop(permit);

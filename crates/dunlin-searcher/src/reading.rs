@@ -24,7 +24,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use typed_arena::Arena;
 
 use crate::column_indexes::ColumnIndexCache;
-use crate::config::{RECENT_SPAN, SearcherConfig};
+use crate::config::SearcherConfig;
 use crate::fill::{
     ChunkLoader, ChunkRead, FillCause, SATURATION_CHECK_INTERVAL, SegmentSource, StoreAccess, split_reads,
 };
@@ -118,17 +118,8 @@ pub(crate) struct SegmentJob {
 
 impl SegmentJob {
     pub(crate) fn new(task_index: usize, task: &SegmentTask, wall_time: Timestamp) -> Self {
-        let SegmentEntry { summary, location, .. } = &*task.entry;
-        let is_recent = *location == SegmentLocation::Fresh
-            || summary.time_range.end >= wall_time.saturating_sub(RECENT_SPAN);
-        let source = SegmentSource {
-            segment: summary.id,
-            location: *location,
-            placement: task.placement,
-            byte_count: summary.byte_count,
-            is_recent,
-            is_in_large_scan: false,
-        };
+        let (summary, source) =
+            (&task.entry.summary, SegmentSource::new(&task.entry, task.placement, wall_time));
         let (pinned, missing) = Default::default();
         Self {
             task_index,
@@ -275,11 +266,6 @@ impl SegmentReads {
         self.column_indexes.remove_segment(segment);
         self.working_set.remove_segment(segment);
         self.loader.cache.remove_segment(segment);
-    }
-
-    /// The memory for chunks that the searched columns of this node's shard units leave.
-    pub(crate) fn count_spare_bytes(&self) -> u64 {
-        self.loader.cache.get_unreserved_capacity().saturating_sub(self.working_set.get_shard_unit_bytes())
     }
 
     pub(crate) fn count_reader_bytes(&self) -> u64 {

@@ -536,6 +536,7 @@ impl RootSearch<'_> {
         let (local_tasks, groups) =
             node.group_tasks(placement, execution.get_search_hash(), execution.caches_leaf_results());
         outcome.leaf_count += groups.len() as u32;
+        node.record_demand(local_tasks.iter().map(|index| &placement.tasks[*index]));
         let run_tasks = async {
             if let Some(receiver) = &self.options.progress_receiver {
                 return Box::pin(self.run_with_progress(receiver, &execution, &local_tasks, &groups, slot))

@@ -180,10 +180,10 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
         node.remove_expired_points_in_time();
         node.views.expire_index_sets();
         node.combined.expire_entries(node.environment.get_monotonic_time());
-        node.views
-            .take_replaced_segments()
-            .into_iter()
-            .for_each(|segment| node.reads.remove_segment(segment));
+        for segment in node.views.take_replaced_segments() {
+            node.reads.remove_segment(segment);
+            node.demands.remove_segment(segment);
+        }
         let indexed_segments = node
             .reads
             .column_indexes
@@ -228,13 +228,14 @@ impl Searcher {
         let local_member =
             Arc::new(Member::new(membership.get_node_id(), Role::Searcher, server.get_address().clone()));
         let peers = Peers::new(environment, membership, &config);
-        let loader = ChunkLoader::new(peers.clone(), store, cache);
+        let scheduler = Scheduler::new(environment.clone(), &config.scheduler);
+        let loader = ChunkLoader::new(peers.clone(), store, cache, scheduler.clone());
         let cell_cache_bytes = config.result_cache_bytes / 4;
         let node = Arc::new_cyclic(|weak_self| SearcherNode {
             weak_self: weak_self.clone(),
             environment: environment.clone(),
             local_member,
-            scheduler: Scheduler::new(environment.clone(), &config.scheduler),
+            scheduler,
             isolation: Isolation::new(environment),
             tasks: SearchTasks::default(),
             views: ViewCache::new(
@@ -256,7 +257,7 @@ impl Searcher {
             directories: crate::directories::DirectoryLists::new(peers.clone(), &config),
             seen_searches: create_cache(4 << 20, |_| 0),
             prefetch_counts: create_cache(1 << 20, |_| 0),
-            miss_counts: create_cache(1 << 20, |_| 0),
+            miss_counts: create_cache(4 << 20, |_| 0),
             background_loads: Arc::new(tokio::sync::Semaphore::new(16)),
             fan_outs: create_cache(1 << 20, |_| 128),
             set_first_values: create_cache(config.view_cache_bytes, |values| values.estimate_memory_bytes()),

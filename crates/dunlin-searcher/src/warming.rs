@@ -1,70 +1,75 @@
-//! Keeps one whole copy of the last hour's searched segments in the tier's caches. See `journal/cache-warming.md`.
+//! Keeps one copy of the last hour's searched segments in the tier's caches. See `journal/cache-warming.md`.
 //!
-//! A segment's home is the unit that serves its fetches. Roots tell homes which segments their searches for hits cover,
-//! and each home loads those with the most demand per byte. Fetches then find every row group, and other searchers
-//! get columns from the home instead of the owner or the store. Aged segments go first: a full owner has evicted those.
+//! A segment's home is the unit that serves its fetches. It loads the small chunks of all its searched segments first,
+//! since nearly every search reads only those, and the large ones more slowly. The oldest segments go first: a full owner
+//! has evicted them.
 //!
-//! Invariants: no search waits for a warming read of the store. Demand counts searches, never their delay. A home loads
-//! a bounded share of each cache tier, and each side tracks at most `MAX_SEGMENT_COUNT` segments.
+//! Invariants: no search waits for a warming read of the store. Demand counts searches, never their delay. A home loads only
+//! what its caches would keep, and each side tracks at most `MAX_SEGMENT_COUNT` segments.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dunlin_cache::MAX_SMALL_CHUNK_BYTES;
 use dunlin_cluster::{Member, ReplicaState, UnitKey};
-use dunlin_core::{ChunkRange, HashMap, MonotonicTime, SegmentId, Timestamp};
+use dunlin_core::{ChunkRange, HashMap, MonotonicTime, SegmentSummary, Timestamp};
 use dunlin_protocol::{SegmentLocation, declare_rpc};
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 
 use crate::config::RECENT_SPAN;
-use crate::demand::{DEMAND_WINDOW, Demand, HomeSegment, SearchedSegment};
-use crate::fill::{ChunkRead, FillCause, SegmentSource, StoreAccess, split_reads};
+use crate::demand::{DEMAND_RETENTION, HomeSegment, SearchedSegment, SegmentDemand};
+use crate::fill::{ChunkRead, FillCause, SegmentSource, StoreAccess};
 use crate::messages::SegmentTask;
 use crate::node::SearcherNode;
 use crate::peers::Reply;
-use crate::placement::Placement;
-use crate::reading::SegmentJob;
-use crate::units::mix_hashes;
+use crate::units::{SegmentPlacement, mix_hashes};
 
 const MINUTE: Timestamp = 60_000_000_000;
 const MAX_SEGMENT_COUNT: usize = 30_000;
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
-/// A root reports a segment to the same searchers at most this often.
-const REPORT_INTERVAL: Duration = Duration::from_secs(20);
-/// A home forgets a segment that no root has reported for this long.
-const HOME_RETENTION: Duration = Duration::from_secs(180);
+/// A searcher repeats all its reports at this interval, with one call for each home.
+const REPORT_INTERVAL: Duration = Duration::from_secs(60);
+/// A home counts its chunks as used at this interval, and loads the missing ones if they would be kept for two intervals.
+const CHECK_INTERVAL: Duration = Duration::from_secs(20);
+/// The unread chunks of a segment that is not aged count as idle for this much longer, since its owner has them.
+const OWNED_CHUNK_IDLE_TIME: Duration = Duration::from_secs(60);
 /// One search is no evidence of another. It suffices for an aged segment, since the next would wait for the store.
 const MIN_SEARCH_COUNT: u32 = 2;
 /// An owner's cache holds about an hour, small segments first. So it may lack a large one that is older than this.
 const MIN_AGED_SEGMENT_AGE: Timestamp = 25 * MINUTE;
-/// The older a segment is, the likelier a miss waits for the store. Its demand counts double for each such age.
+/// The older a segment is, the likelier a miss waits for the store. Its searches count double for each such age.
 const DEMAND_DOUBLING_AGE: Timestamp = 8 * MINUTE;
-/// The chunks of an aged segment count as used at this interval, since searches read most of them rarely.
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(4);
-/// A loaded segment keeps its share of the cache unless another has this many times its demand.
-const LOADED_DEMAND_FACTOR: f32 = 4.0;
 const WARM_DISK_PERCENT: u64 = 80;
 /// A smaller segment is not warmed. Its owner keeps it longest, and sends it in one response.
 const MIN_LARGE_SEGMENT_BYTES: u64 = 1 << 20;
 /// A segment that may be merged again is not loaded before this age.
 const MIN_SMALL_SEGMENT_AGE: Timestamp = MINUTE;
-/// One read of the store.
-const BATCH_BYTES: u64 = 3 << 20;
-/// About 120 MB/s at the store's latency.
-const PENDING_KIB_PER_CORE: usize = 24 << 10;
-const PENDING_SEGMENTS_PER_CORE: usize = 8;
-/// A batch holds its permits at least this long, which limits the rate when its source is fast.
-const MIN_BATCH_DURATION: Duration = Duration::from_millis(150);
-/// No batch starts while searches wait longer than this for a core.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
+/// Enough reads to cover the store's latency at the rate of `load_paced`.
+const PENDING_SEGMENTS_PER_CORE: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ChunkClass {
+    Small,
+    Large,
+}
+
+impl ChunkClass {
+    fn from_chunk(chunk: ChunkRange, summary: &SegmentSummary) -> Self {
+        if chunk.length <= MAX_SMALL_CHUNK_BYTES || chunk == summary.footer {
+            Self::Small
+        } else {
+            Self::Large
+        }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct WarmRequest {
-    segments: Vec<(SegmentTask, f32)>,
+    segments: Vec<SegmentDemand>,
 }
 
 declare_rpc!(341, WarmRequest => Reply<()>);
@@ -75,145 +80,141 @@ pub(crate) struct HomeSegmentsRequest {
     pub unit: UnitKey,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct HomeSegments {
-    request: WarmRequest,
-    loaded_aged_ids: Vec<SegmentId>,
-}
-
-declare_rpc!(347, HomeSegmentsRequest => Reply<HomeSegments>);
+// Each segment with its small chunks that are in memory.
+declare_rpc!(347, HomeSegmentsRequest => Reply<Vec<(SegmentDemand, Vec<ChunkRange>)>>);
 
 struct DueSegment {
-    task: SegmentTask,
-    /// It does not fit in the share of the memory tier.
-    is_for_disk: bool,
-    priority: f32,
+    demand: SegmentDemand,
+    chunks: Arc<[ChunkRange]>,
+    /// What the memory tier evicts for it, or of it, fits in the disk tier.
+    fits_on_disk: bool,
+    /// What a check limits the idle time of its chunks to.
+    idle_time: Duration,
 }
 
-/// A full owner evicts large segments in descending order of this.
-fn compute_eviction_age(task: &SegmentTask, wall_time: Timestamp) -> Timestamp {
-    wall_time.saturating_sub(task.entry.summary.time_range.end).clamp(0, RECENT_SPAN)
+fn compute_age(summary: &SegmentSummary, wall_time: Timestamp) -> Timestamp {
+    wall_time.saturating_sub(summary.time_range.end).max(0)
 }
 
-fn is_aged(task: &SegmentTask, wall_time: Timestamp) -> bool {
-    compute_eviction_age(task, wall_time) >= MIN_AGED_SEGMENT_AGE
+fn create_background_read(source: SegmentSource, chunk: ChunkRange) -> ChunkRead {
+    ChunkRead { store_access: StoreAccess::Preferred, ..ChunkRead::new(source, chunk) }
 }
 
 impl SearcherNode {
-    /// Counts a search of the tasks of `placement`. One without hits reads few columns, so it counts only for aged segments.
-    pub(crate) fn record_demand(&self, placement: &Placement<'_>, has_hits: bool) {
+    /// Counts a search of `tasks` on this node.
+    pub(crate) fn record_demand<'a>(&self, tasks: impl Iterator<Item = &'a SegmentTask>) {
         if self.config.warm_cache_percent == 0 {
             return;
         }
         let (now, wall_time) = (self.environment.get_monotonic_time(), self.environment.get_wall_time());
-        let tasks = placement.tasks.iter().filter(|task| {
-            let summary = &task.entry.summary;
-            let age = wall_time.saturating_sub(summary.time_range.end);
-            task.entry.location != SegmentLocation::Fresh
-                && summary.byte_count >= MIN_LARGE_SEGMENT_BYTES
-                && age <= RECENT_SPAN
-                && (has_hits || is_aged(task, wall_time))
-                && (summary.byte_count >= self.config.min_run_segment_bytes
-                    || summary.row_count >= self.config.min_run_segment_rows
-                    || age >= MIN_SMALL_SEGMENT_AGE)
-        });
-        let byte_count: u64 = tasks.clone().map(|task| task.entry.summary.byte_count).sum();
-        if byte_count == 0 {
+        let mut tasks = tasks
+            .filter(|SegmentTask { entry, .. }| {
+                let (summary, age) = (&entry.summary, compute_age(&entry.summary, wall_time));
+                summary.byte_count >= MIN_LARGE_SEGMENT_BYTES
+                    && entry.location != SegmentLocation::Fresh
+                    && age <= RECENT_SPAN
+                    && (summary.byte_count >= self.config.min_run_segment_bytes
+                        || summary.row_count >= self.config.min_run_segment_rows
+                        || age >= MIN_SMALL_SEGMENT_AGE)
+            })
+            .peekable();
+        if tasks.peek().is_none() {
             return;
         }
         let mut searched = self.demands.searched.lock();
-        for task in tasks {
-            if searched.len() >= MAX_SEGMENT_COUNT && !searched.contains_key(&task.entry.summary.id) {
+        for SegmentTask { entry, placement, .. } in tasks {
+            if searched.len() >= MAX_SEGMENT_COUNT && !searched.contains_key(&entry.summary.id) {
                 continue;
             }
-            let segment = searched.entry(task.entry.summary.id).or_insert_with(|| SearchedSegment {
-                task: task.clone(),
-                demand: Demand::default(),
-                search_count: 0,
-                last_report: None,
+            let home =
+                SegmentPlacement { unit: placement.fetch_unit.unwrap_or(placement.unit), fetch_unit: None };
+            let source =
+                SegmentSource { is_in_large_scan: true, ..SegmentSource::new(entry, home, wall_time) };
+            let segment = searched.entry(source.segment).or_insert_with(|| {
+                let is_aged = compute_age(&entry.summary, wall_time) >= MIN_AGED_SEGMENT_AGE;
+                let search_count = if is_aged { MIN_SEARCH_COUNT - 1 } else { 0 };
+                let demand = SegmentDemand { source, summary: entry.summary.clone(), search_count };
+                SearchedSegment { demand, search_time: now, last_report: None }
             });
-            segment.task = placement.place_fetch(task);
-            let value = segment.demand.get_value(now) + 1.0 / byte_count as f32;
-            segment.demand = Demand { value, update_time: now };
-            let search_count = if is_aged(task, wall_time) { MIN_SEARCH_COUNT } else { 1 };
-            segment.search_count = segment.search_count.saturating_add(search_count);
+            (segment.demand.source, segment.search_time) = (source, now);
+            segment.demand.search_count = segment.demand.search_count.saturating_add(1);
         }
         self.demands.search_recorded.notify_one();
     }
 
     pub(crate) fn serve_warm_request(&self, request: WarmRequest) {
-        let (now, mut home) = (self.environment.get_monotonic_time(), self.demands.home.lock());
-        for (task, value) in request.segments {
-            let previous = home.remove(&task.entry.summary.id);
-            let (demand, load) = previous.map(|old| (old.demand, old.load)).unwrap_or_default();
-            let demand = Demand { value: demand.get_value(now).max(value), update_time: now };
+        let (report_time, mut home) = (self.environment.get_monotonic_time(), self.demands.home.lock());
+        for demand in request.segments {
+            let previous = home.remove(&demand.source.segment);
+            let (chunks, check_times) = previous.map(|old| (old.chunks, old.check_times)).unwrap_or_default();
             if home.len() < MAX_SEGMENT_COUNT {
-                home.insert(task.entry.summary.id, HomeSegment { task, demand, load });
+                home.insert(demand.source.segment, HomeSegment { demand, report_time, chunks, check_times });
             }
         }
-        self.demands.report_received.notify_one();
+        self.demands.home_changed[ChunkClass::Small as usize].notify_one();
     }
 
-    pub(crate) fn list_home_segments(&self, unit: UnitKey) -> HomeSegments {
-        let (now, wall_time) = (self.environment.get_monotonic_time(), self.environment.get_wall_time());
-        let home = self.demands.home.lock();
-        let segments = home.values().filter(|segment| segment.task.placement.unit == unit);
-        let loaded = segments
-            .clone()
-            .filter(|segment| !segment.load.chunks.is_empty() && is_aged(&segment.task, wall_time));
-        HomeSegments {
-            loaded_aged_ids: loaded.map(|segment| segment.task.entry.summary.id).collect(),
-            request: WarmRequest {
-                segments: segments
-                    .map(|segment| (segment.task.clone(), segment.demand.get_value(now)))
-                    .collect(),
-            },
-        }
-    }
-
-    /// On a new replica of `unit`: starts to load the segments that `sibling` is the home of, and waits for the aged ones
-    /// that it has.
-    pub(crate) async fn take_over_home_segments(&self, unit: UnitKey, sibling: &Arc<Member>) {
-        let Ok(HomeSegments { request, loaded_aged_ids: mut pending }) =
-            self.peers.call_peer(sibling, &HomeSegmentsRequest { unit }).await
-        else {
-            return;
+    pub(crate) fn list_home_segments(&self, unit: UnitKey) -> Vec<(SegmentDemand, Vec<ChunkRange>)> {
+        let list_chunks = |HomeSegment { demand, chunks, .. }: &HomeSegment| {
+            let chunks = chunks.iter().copied().filter(|chunk| {
+                ChunkClass::from_chunk(*chunk, &demand.summary) == ChunkClass::Small
+                    && self.reads.loader.cache.is_in_memory(demand.source.segment, *chunk)
+            });
+            (demand.clone(), chunks.collect())
         };
-        self.serve_warm_request(request);
-        while !pending.is_empty() {
-            self.environment.sleep(MIN_BATCH_DURATION).await;
-            let home = self.demands.home.lock();
-            pending.retain(|id| home.get(id).is_some_and(|segment| !segment.load.is_settled));
-        }
+        let home = self.demands.home.lock();
+        home.values()
+            .filter(|segment| segment.demand.source.placement.unit == unit)
+            .map(list_chunks)
+            .collect()
+    }
+
+    /// On a new replica of `unit`: copies the small chunks of the segments that `sibling` is the home of, and starts to
+    /// warm the rest.
+    pub(crate) async fn take_over_home_segments(&self, unit: UnitKey, sibling: &Arc<Member>) {
+        let segments = self.peers.call_peer(sibling, &HomeSegmentsRequest { unit }).await.unwrap_or_default();
+        let reads = segments
+            .iter()
+            .flat_map(|(demand, chunks)| chunks.iter().map(|chunk| ChunkRead::new(demand.source, *chunk)));
+        self.reads.loader.load_paced(&Vec::from_iter(reads), FillCause::MovedReplica).await;
+        self.serve_warm_request(WarmRequest {
+            segments: segments.into_iter().map(|(demand, _)| demand).collect(),
+        });
     }
 
     /// Runs until it is dropped.
     pub(crate) async fn run_warming(self: Arc<Self>) {
-        futures::join!(self.send_demand_reports(), self.load_home_segments());
+        futures::join!(
+            self.send_demand_reports(),
+            self.load_home_segments(ChunkClass::Small),
+            self.load_home_segments(ChunkClass::Large)
+        );
     }
 
     async fn send_demand_reports(&self) {
+        let start_time = self.environment.get_monotonic_time();
         loop {
             self.demands.search_recorded.notified().await;
             let (now, topology) = (self.environment.get_monotonic_time(), self.peers.topology.get_topology());
+            let interval_number = (now - start_time).as_secs() / REPORT_INTERVAL.as_secs();
             let (mut requests, mut homes) = (BTreeMap::new(), HashMap::default());
-            self.demands.searched.lock().retain(|_, segment| {
-                let unit = segment.task.placement.unit;
+            self.demands.searched.lock().retain(|_, SearchedSegment { demand, search_time, last_report }| {
+                let unit = demand.source.placement.unit;
                 let members = homes.entry(unit).or_insert_with(|| topology.list_serving_replicas(unit));
                 let member_hash = members.iter().fold(0, |hash, member| mix_hashes(hash, member.id.0));
-                let is_due = segment.last_report.is_none_or(|(time, hash)| {
-                    hash != member_hash || segment.demand.update_time - time >= REPORT_INTERVAL
-                });
-                if is_due && segment.search_count >= MIN_SEARCH_COUNT {
-                    segment.last_report = Some((now, member_hash));
+                let report = (interval_number, member_hash);
+                if last_report.map_or(demand.search_count >= MIN_SEARCH_COUNT, |last| last != report) {
                     for &member in &*members {
                         let (_, request) = requests
                             .entry(member.id)
                             .or_insert((member, WarmRequest { segments: Vec::new() }));
-                        request.segments.push((segment.task.clone(), segment.demand.get_value(now)));
+                        request.segments.push(demand.clone());
+                    }
+                    if last_report.replace(report).is_some_and(|(number, _)| number != interval_number) {
+                        demand.search_count /= 2;
                     }
                 }
-                now - segment.demand.update_time < DEMAND_WINDOW
+                now - *search_time < DEMAND_RETENTION
             });
             let calls: Vec<_> = (requests.into_values())
                 .map(|(member, request)| async move {
@@ -227,17 +228,17 @@ impl SearcherNode {
         }
     }
 
-    /// The segments that fit in this node's share and are not loaded, with the highest demand last. A segment that is
-    /// still reported is checked for evicted chunks after `DEMAND_WINDOW`.
-    fn list_due_segments(&self) -> Vec<DueSegment> {
+    /// The segments whose chunks of `class` are due for a check, with the highest demand last.
+    fn list_due_segments(&self, class: ChunkClass) -> Vec<DueSegment> {
         let (now, topology) = (self.environment.get_monotonic_time(), self.peers.topology.get_topology());
+        let wall_time = self.environment.get_wall_time();
         let (mut home, mut served_units) = (self.demands.home.lock(), HashMap::default());
-        home.retain(|_, segment| {
-            let unit = segment.task.placement.unit;
-            let idle_duration = now - segment.demand.update_time;
-            // The root may have learned of a change before this node.
+        home.retain(|_, HomeSegment { demand, report_time, .. }| {
+            let (unit, idle_duration) = (demand.source.placement.unit, now - *report_time);
+            // The sender may have learned of a change before this node.
             idle_duration < 4 * ROUND_INTERVAL
-                || idle_duration < HOME_RETENTION
+                || idle_duration < DEMAND_RETENTION
+                    && compute_age(&demand.summary, wall_time) <= RECENT_SPAN
                     && *served_units.entry(unit).or_insert_with(|| {
                         let mut loading =
                             topology.list_replicas(unit, |state| state == ReplicaState::Loading);
@@ -245,147 +246,111 @@ impl SearcherNode {
                             || loading.any(|member| self.peers.is_local(member))
                     })
         });
-        let wall_time = self.environment.get_wall_time();
-        let has_disk = self.reads.loader.cache.get_disk_capacity() > 0;
-        let compute_priority = |segment: &HomeSegment, counts_age: bool| {
-            let age = if counts_age { compute_eviction_age(&segment.task, wall_time) } else { 0 };
-            segment.demand.get_value(now)
-                * segment.load.start_time.map_or(1.0, |_| LOADED_DEMAND_FACTOR)
-                * (age as f32 / DEMAND_DOUBLING_AGE as f32).exp2()
-        };
-        let mut segments: Vec<_> =
-            home.values_mut().map(|segment| (compute_priority(segment, true), segment)).collect();
-        segments.sort_by(|first, second| second.0.total_cmp(&first.0));
-        let cache = &self.reads.loader.cache;
-        let mut memory_bytes = (cache.get_memory_capacity() / 100 * self.config.warm_cache_percent)
-            .min(self.count_whole_bytes(segments.iter().map(|(_, segment)| &segment.task)));
-        let mut total_bytes = memory_bytes + cache.get_disk_capacity() / 100 * WARM_DISK_PERCENT;
-        let take_bytes = |free_bytes: &mut u64, segment: &HomeSegment| {
-            let remainder = free_bytes.checked_sub(segment.task.entry.summary.byte_count);
-            remainder.map(|remainder| *free_bytes = remainder).is_some()
-        };
-        segments.retain_mut(|(_, segment)| {
-            let has_room = take_bytes(&mut total_bytes, segment);
-            segment.load.is_settled |= !has_room;
-            has_room
+        let mut segments = Vec::from_iter(home.values());
+        segments.sort_by_cached_key(|HomeSegment { demand, .. }| {
+            let age = compute_age(&demand.summary, wall_time).min(RECENT_SPAN);
+            Reverse((u64::from(demand.search_count) + 1) << (age / DEMAND_DOUBLING_AGE))
         });
-        // Age decides which segments are loaded, and demand alone which of those stay in memory.
-        segments.sort_by_cached_key(|(_, segment)| Reverse(compute_priority(segment, false).to_bits()));
+        let mut disk_bytes = self.reads.loader.cache.get_disk_capacity() / 100 * WARM_DISK_PERCENT;
         let mut due_segments = Vec::new();
-        for (priority, segment) in segments {
-            let (is_for_disk, load) = (!take_bytes(&mut memory_bytes, segment), &mut segment.load);
-            if load.start_time.is_none_or(|time| segment.demand.update_time - time >= DEMAND_WINDOW) {
-                due_segments.push(DueSegment { task: segment.task.clone(), is_for_disk, priority });
-            } else if now - load.renewal_time >= RENEWAL_INTERVAL && is_aged(&segment.task, wall_time) {
-                load.renewal_time = now;
-                let id = segment.task.entry.summary.id;
-                match has_disk {
-                    true => cache.renew_on_disk(id),
-                    false => load.chunks.iter().for_each(|chunk| _ = cache.get_from_memory(id, *chunk)),
-                }
+        for HomeSegment { demand, chunks, check_times, .. } in segments {
+            disk_bytes = disk_bytes.saturating_sub(demand.source.byte_count);
+            if check_times[class as usize] <= now && (class == ChunkClass::Small || !chunks.is_empty()) {
+                let (demand, chunks) = (demand.clone(), chunks.clone());
+                let is_aged = compute_age(&demand.summary, wall_time) >= MIN_AGED_SEGMENT_AGE;
+                let idle_time = if is_aged { Duration::ZERO } else { OWNED_CHUNK_IDLE_TIME };
+                due_segments.push(DueSegment { demand, chunks, fits_on_disk: disk_bytes > 0, idle_time });
             }
         }
-        due_segments.sort_by(|first, second| first.priority.total_cmp(&second.priority));
+        due_segments.reverse();
         due_segments
     }
 
-    /// The bytes of the first of `tasks` that fit in memory whole, beside the searched columns of the others.
-    fn count_whole_bytes<'a>(&self, tasks: impl Iterator<Item = &'a SegmentTask> + Clone) -> u64 {
-        let get_searched_bytes = |task: &SegmentTask| match task.placement.unit.is_shard_unit() {
-            // `count_spare_bytes` excludes them already.
-            true => 0,
-            false => self.reads.working_set.get_searched_segment_bytes(task.entry.summary.id),
-        };
-        let mut spare_bytes =
-            self.reads.count_spare_bytes().saturating_sub(tasks.clone().map(get_searched_bytes).sum());
-        let take_bytes = |task: &SegmentTask| {
-            let byte_count = task.entry.summary.byte_count;
-            spare_bytes = spare_bytes.checked_sub(byte_count.saturating_sub(get_searched_bytes(task)))?;
-            Some(byte_count)
-        };
-        tasks.filter_map(take_bytes).sum()
-    }
-
-    async fn load_home_segments(&self) {
-        let core_count = self.environment.get_core_count();
-        let pending_kib = Semaphore::new(PENDING_KIB_PER_CORE * core_count);
+    async fn load_home_segments(&self, class: ChunkClass) {
+        let max_load_count = PENDING_SEGMENTS_PER_CORE * self.environment.get_core_count();
         let (mut loads, mut due_segments, mut plan_time) =
             (FuturesUnordered::new(), Vec::new(), MonotonicTime::default());
         loop {
-            let wait_for_report = async move {
+            let wait_for_change = async move {
                 self.environment.sleep_until(plan_time + ROUND_INTERVAL).await;
-                // Without a report, the plan still renews segments and removes expired ones.
-                let report = self.demands.report_received.notified();
-                self.environment.run_with_timeout(RENEWAL_INTERVAL, report).await;
+                let change = self.demands.home_changed[class as usize].notified();
+                self.environment.run_with_timeout(CHECK_INTERVAL / 4, change).await;
             };
             tokio::select! {
                 biased;
-                () = wait_for_report => {
-                    (due_segments, plan_time) = (self.list_due_segments(), self.environment.get_monotonic_time());
+                () = wait_for_change => {
+                    (due_segments, plan_time) = (self.list_due_segments(class), self.environment.get_monotonic_time());
+                    // A check that waits for its turn to load must not let the cached chunks look idle.
+                    due_segments.retain(|due| self.renew_chunks(due, class));
                 }
-                Some(_) = loads.next() => {}
+                Some(()) = loads.next() => {}
             }
-            while loads.len() < PENDING_SEGMENTS_PER_CORE * core_count
+            while loads.len() < max_load_count
                 && let Some(due) = due_segments.pop()
             {
-                let (id, pending_kib) = (due.task.entry.summary.id, &pending_kib);
-                if let Some(segment) = self.demands.home.lock().get_mut(&id) {
-                    segment.load.start_time = Some(self.environment.get_monotonic_time());
-                }
-                loads.push(async move {
-                    let chunks = self.warm_segment(due, pending_kib).await.unwrap_or_default();
-                    if let Some(HomeSegment { load, .. }) = self.demands.home.lock().get_mut(&id) {
-                        (load.chunks, load.is_settled) = (chunks, true);
-                    }
-                });
+                self.postpone_check(&due, class);
+                loads.push(self.warm_segment(due, class));
             }
         }
     }
 
-    /// Returns the chunks of the segment. One that fails is loaded by the next search that needs it.
-    async fn warm_segment(&self, due: DueSegment, pending_kib: &Semaphore) -> Option<Vec<ChunkRange>> {
-        let DueSegment { task, is_for_disk, .. } = due;
-        let (loader, summary) = (&self.reads.loader, &task.entry.summary);
-        let source = SegmentJob::new(0, &task, self.environment.get_wall_time()).source;
-        let source = SegmentSource { is_in_large_scan: true, ..source };
-        let wait_for_capacity = async || {
-            while self.scheduler.get_queue_delay() > MAX_QUEUE_DELAY
-                || loader.has_awaited_backlog()
-                || loader.is_store_saturated(&source)
-                || loader.cache.is_disk_backlogged()
-            {
-                self.environment.sleep(self.environment.apply_jitter(MIN_BATCH_DURATION)).await;
-            }
-        };
-        wait_for_capacity().await;
-        let footer = loader.load_chunks(&[ChunkRead::new(source, summary.footer)], FillCause::Warming).await;
-        let reader = dunlin_segment::SegmentReader::open(summary, footer.into_iter().next()?.ok()?).ok()?;
-        let chunks = reader.list_chunks();
-        let reads: Vec<_> = (chunks.iter().copied())
-            .filter(|chunk| {
-                !loader.cache.is_on_disk(summary.id, *chunk) && !loader.cache.is_in_memory(summary.id, *chunk)
-            })
-            .map(|chunk| ChunkRead { store_access: StoreAccess::Preferred, ..ChunkRead::new(source, chunk) })
-            .collect();
-        let load_batch = async |batch: &[ChunkRead]| {
-            let kib = batch.iter().map(|read| read.chunk.length as usize >> 10).sum::<usize>();
-            let _permits = pending_kib.acquire_many(kib.min(PENDING_KIB_PER_CORE) as u32).await;
-            wait_for_capacity().await;
-            let duration = MIN_BATCH_DURATION.mul_f64((kib << 10) as f64 / BATCH_BYTES as f64);
-            let load = async {
-                loader.load_chunks(batch, FillCause::Warming).await;
-                // A hit protects a chunk from early eviction. Without one, a full memory tier passes it on to the disk.
-                for read in batch.iter().filter(|_| !is_for_disk) {
-                    loader.cache.get_from_memory(summary.id, read.chunk);
-                }
-            };
-            futures::join!(load, self.environment.sleep(duration));
-        };
-        let mut batches = Vec::new();
-        for batch in split_reads(&reads, BATCH_BYTES) {
-            batches.push(load_batch(batch));
+    fn postpone_check(&self, due: &DueSegment, class: ChunkClass) {
+        if let Some(segment) = self.demands.home.lock().get_mut(&due.demand.source.segment) {
+            segment.check_times[class as usize] = self.environment.get_monotonic_time() + CHECK_INTERVAL;
         }
-        join_all(batches).await;
-        Some(chunks)
+    }
+
+    /// Counts the chunks of `class` as used. Returns whether some are missing and have room.
+    fn renew_chunks(&self, due: &DueSegment, class: ChunkClass) -> bool {
+        let (cache, summary) = (&self.reads.loader.cache, &due.demand.summary);
+        let chunks = due.chunks.iter().copied();
+        match due.fits_on_disk {
+            true => cache.renew_on_disk(summary.id),
+            false => cache.renew_in_memory(
+                summary.id,
+                chunks.filter(|chunk| ChunkClass::from_chunk(*chunk, summary) == class),
+                due.idle_time,
+            ),
+        }
+        let needs_load = due.chunks.is_empty() || !self.list_warming_reads(due, class).is_empty();
+        if !needs_load {
+            self.postpone_check(due, class);
+        }
+        needs_load
+    }
+
+    /// The missing chunks of `class`, if the caches have room for them.
+    fn list_warming_reads(&self, due: &DueSegment, class: ChunkClass) -> Vec<ChunkRead> {
+        let (cache, SegmentDemand { source, summary, .. }) = (&self.reads.loader.cache, &due.demand);
+        let chunks = due.chunks.iter().copied().filter(|chunk| {
+            ChunkClass::from_chunk(*chunk, summary) == class
+                && !cache.is_in_memory(summary.id, *chunk)
+                && !cache.is_on_disk(summary.id, *chunk)
+        });
+        let mut reads = Vec::from_iter(chunks.map(|chunk| create_background_read(*source, chunk)));
+        let idle_time = due.idle_time + 2 * CHECK_INTERVAL;
+        if !due.fits_on_disk && !cache.has_room(reads.iter().map(|read| read.chunk), idle_time) {
+            reads.clear();
+        }
+        reads
+    }
+
+    /// A chunk that fails is loaded by the next check, or by a search that needs it.
+    async fn warm_segment(&self, mut due: DueSegment, class: ChunkClass) {
+        let (loader, SegmentDemand { source, summary, .. }) = (&self.reads.loader, &due.demand);
+        let is_new = due.chunks.is_empty();
+        if is_new {
+            let reads = [create_background_read(*source, summary.footer)];
+            loader.load_paced(&reads, FillCause::Warming).await;
+            let Some(footer) = loader.cache.get(summary.id, summary.footer).await else { return };
+            let Ok(reader) = dunlin_segment::SegmentReader::open(summary, footer) else { return };
+            due.chunks = reader.list_chunks().into();
+        }
+        let cause = [FillCause::Warming, FillCause::RowWarming][class as usize];
+        loader.load_paced(&self.list_warming_reads(&due, class), cause).await;
+        if is_new && let Some(segment) = self.demands.home.lock().get_mut(&source.segment) {
+            segment.chunks = due.chunks;
+            self.demands.home_changed[ChunkClass::Large as usize].notify_one();
+        }
     }
 }

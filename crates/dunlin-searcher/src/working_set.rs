@@ -58,8 +58,6 @@ struct State {
     segments: HashMap<SegmentId, SegmentUse>,
     chunk_count: usize,
     expiry_time: MonotonicTime,
-    /// As of the last `measure_units`.
-    shard_unit_bytes: u64,
 }
 
 #[derive(Default)]
@@ -150,19 +148,7 @@ impl WorkingSet {
             *byte_count += segment.byte_count;
             *searched_bytes += segment.searched_bytes;
         }
-        state.shard_unit_bytes =
-            units.iter().filter(|(unit, _)| unit.is_shard_unit()).map(|(_, (bytes, _))| bytes).sum();
         units
-    }
-
-    /// Without the chunks that only fetches have read.
-    pub(crate) fn get_searched_segment_bytes(&self, segment: SegmentId) -> u64 {
-        self.0.lock().segments.get(&segment).map_or(0, |segment| segment.searched_bytes)
-    }
-
-    /// The bytes of shard units. Homes hold another copy of most of them.
-    pub(crate) fn get_shard_unit_bytes(&self) -> u64 {
-        self.0.lock().shard_unit_bytes
     }
 
     /// The most often searched chunks of `unit`, up to `max_bytes`, by segment and in offset order.

@@ -1,21 +1,43 @@
 //! Loads chunks for which no search waits, slowly enough to leave the CPU and the network to those for which one does.
+//!
+//! Invariant: all such loads of a node share one budget. A batch takes the time that its bytes need at the rate of its
+//! priority, and meanwhile no batch of the same or a lower priority starts.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use super::{ChunkLoader, ChunkRead, FillCause, SegmentSource, split_reads};
+use dunlin_core::MonotonicTime;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
-/// For all such loads of a node together.
-const PACED_BYTES_PER_CORE_SECOND: f64 = 60e6;
-/// For moved replicas, during which warming pauses.
-const MOVED_BYTES_PER_CORE_SECOND: f64 = 120e6;
+use super::{ChunkLoader, ChunkRead, FillCause, split_reads};
+
+/// By descending priority: moved replicas, other copies, the small chunks of homes, and their large ones.
+const BYTES_PER_CORE_SECOND: [f64; 4] = [120e6, 60e6, 40e6, 10e6];
+/// Loads of this priority or a lower one pause while searches wait for a core, for bytes or for the store.
+const WARMING_PRIORITY: usize = 2;
 /// Searches on both nodes wait behind at most one such batch. It is too large to be compressed.
 const BATCH_BYTES: u64 = 1 << 20;
-/// A slot loads a recent segment of this size mostly for fetches.
-const MIN_FETCHED_SEGMENT_BYTES: u64 = 2 << 20;
-/// While searches and new replicas wait for more than this, the loads that nobody waits for pause.
 const MAX_AWAITED_BYTES_PER_CORE: u64 = 4 << 20;
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
+const PAUSE_DURATION: Duration = Duration::from_millis(150);
+
+pub(super) struct BackgroundBudget {
+    /// One permit for each priority, so that its loads take turns.
+    turns: [Semaphore; BYTES_PER_CORE_SECOND.len()],
+    /// For each priority, when its latest batch has used up its time.
+    end_times: Mutex<[MonotonicTime; BYTES_PER_CORE_SECOND.len()]>,
+    /// The recent bytes that searches and new replicas wait for.
+    awaited_bytes: AtomicU64,
+}
+
+impl Default for BackgroundBudget {
+    fn default() -> Self {
+        let turns = std::array::from_fn(|_| Semaphore::new(1));
+        Self { turns, end_times: Mutex::default(), awaited_bytes: AtomicU64::new(0) }
+    }
+}
 
 /// Counts its bytes as awaited until it is dropped.
 pub(crate) struct AwaitedBytes<'a>(&'a AtomicU64, u64);
@@ -28,43 +50,53 @@ impl Drop for AwaitedBytes<'_> {
 
 impl ChunkLoader {
     pub(crate) fn register_awaited_bytes(&self, byte_count: u64) -> AwaitedBytes<'_> {
-        self.awaited_bytes.fetch_add(byte_count, Ordering::Relaxed);
-        AwaitedBytes(&self.awaited_bytes, byte_count)
+        self.budget.awaited_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        AwaitedBytes(&self.budget.awaited_bytes, byte_count)
     }
 
-    pub(crate) fn has_awaited_backlog(&self) -> bool {
-        self.awaited_bytes.load(Ordering::Relaxed)
+    fn is_under_pressure(&self, read: &ChunkRead) -> bool {
+        self.budget.awaited_bytes.load(Ordering::Relaxed)
             > MAX_AWAITED_BYTES_PER_CORE * self.peers.environment.get_core_count() as u64
+            || self.scheduler.get_queue_delay() > MAX_QUEUE_DELAY
+            || self.is_store_saturated(&read.source)
+            || self.cache.is_disk_backlogged()
     }
 
-    /// Concurrent calls take turns. Those for fetches, which owners can serve meanwhile, together count as one.
-    /// A chunk that fails is loaded by the next search that needs it.
-    pub(crate) async fn load_paced(self: &Arc<Self>, reads: &[ChunkRead], cause: FillCause) {
-        let environment = &self.peers.environment;
-        let bytes_per_second = environment.get_core_count() as f64
-            * match cause {
-                FillCause::MovedReplica => MOVED_BYTES_PER_CORE_SECOND,
-                _ => PACED_BYTES_PER_CORE_SECOND,
-            };
-        let is_missing =
-            |read: &&ChunkRead| self.cache.get_from_memory(read.source.segment, read.chunk).is_none();
-        for batch in split_reads(reads, BATCH_BYTES) {
-            let byte_count: f64 =
-                batch.iter().filter(is_missing).map(|read| f64::from(read.chunk.length)).sum();
-            if byte_count > 0.0 {
-                let SegmentSource { is_recent, placement, byte_count: segment_bytes, .. } = batch[0].source;
-                let is_for_fetches = matches!(cause, FillCause::RepeatedFetch)
-                    || is_recent
-                        && !placement.unit.is_shard_unit()
-                        && segment_bytes >= MIN_FETCHED_SEGMENT_BYTES;
-                let _fetch_permit = if is_for_fetches { self.fetch_pacer.acquire().await.ok() } else { None };
-                let permit = self.pacer.acquire().await;
-                let hold_turn = async move {
-                    let _permit = permit;
-                    environment.sleep(Duration::from_secs_f64(byte_count / bytes_per_second)).await;
-                };
-                futures::join!(hold_turn, self.load_chunks(batch, cause));
+    /// Waits until `batch`, which is not empty, may start, and charges its bytes.
+    async fn acquire_budget(&self, priority: usize, batch: &[ChunkRead]) {
+        let (environment, budget) = (&self.peers.environment, &self.budget);
+        let _turn = budget.turns[priority].acquire().await;
+        loop {
+            let end_time = budget.end_times.lock()[..=priority].iter().copied().max().unwrap_or_default();
+            if end_time > environment.get_monotonic_time() {
+                environment.sleep_until(end_time).await;
+            } else if priority >= WARMING_PRIORITY && self.is_under_pressure(&batch[0]) {
+                environment.sleep(environment.apply_jitter(PAUSE_DURATION)).await;
+            } else {
+                break;
             }
+        }
+        let missing = batch.iter().filter(|read| !self.cache.is_in_memory(read.source.segment, read.chunk));
+        let byte_count: f64 = missing.map(|read| f64::from(read.chunk.length)).sum();
+        let seconds = byte_count / BYTES_PER_CORE_SECOND[priority] / environment.get_core_count() as f64;
+        budget.end_times.lock()[priority] =
+            environment.get_monotonic_time() + Duration::from_secs_f64(seconds);
+    }
+
+    /// Concurrent calls take turns. A chunk that fails is loaded by the next search that needs it.
+    pub(crate) async fn load_paced(self: &Arc<Self>, reads: &[ChunkRead], cause: FillCause) {
+        let priority = match cause {
+            FillCause::MovedReplica => 0,
+            FillCause::Warming => WARMING_PRIORITY,
+            FillCause::RowWarming => WARMING_PRIORITY + 1,
+            _ => 1,
+        };
+        let is_missing =
+            |read: &ChunkRead| self.cache.get_from_memory(read.source.segment, read.chunk).is_none();
+        let reads = Vec::from_iter(reads.iter().copied().filter(is_missing));
+        for batch in split_reads(&reads, BATCH_BYTES) {
+            self.acquire_budget(priority, batch).await;
+            self.load_chunks(batch, cause).await;
         }
     }
 }

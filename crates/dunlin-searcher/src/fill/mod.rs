@@ -12,14 +12,13 @@ mod tree;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_cache::ByteCache;
-use dunlin_core::{ChunkRange, HashMap, MonotonicTime, Result, SegmentId, format_error};
-use dunlin_protocol::{SegmentLocation, declare_rpc};
-use dunlin_scheduler::{Phase, Ticket};
+use dunlin_cache::{ByteCache, InsertOptions};
+use dunlin_core::{ChunkRange, HashMap, MonotonicTime, Result, SegmentId, Timestamp, format_error};
+use dunlin_protocol::{SegmentEntry, SegmentLocation, declare_rpc};
+use dunlin_scheduler::{Phase, Scheduler, Ticket};
 use dunlin_segment::verify_chunk;
 use dunlin_store::Store;
 use dunlin_store::layout::format_data_key;
@@ -31,9 +30,11 @@ use prometheus_client::metrics::family::Family;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
 
+use self::background::BackgroundBudget;
 pub(crate) use self::sources::MAX_SOURCE_LOAD_PERCENT;
 use self::sources::Source;
 use self::tree::FillTree;
+use crate::config::RECENT_SPAN;
 use crate::peers::{FILL_METHOD, Peers, Reply};
 use crate::units::SegmentPlacement;
 
@@ -136,10 +137,26 @@ pub(crate) enum FillCause {
     RepeatedSearch,
     /// A child in the fill tree has asked for them.
     Child,
+    /// A home's small chunks.
     Warming,
+    /// Its large ones, which mostly fetches read.
+    RowWarming,
 }
 
 impl SegmentSource {
+    pub(crate) fn new(entry: &SegmentEntry, placement: SegmentPlacement, wall_time: Timestamp) -> Self {
+        let (summary, location) = (&entry.summary, entry.location);
+        Self {
+            segment: summary.id,
+            location,
+            placement,
+            byte_count: summary.byte_count,
+            is_recent: location == SegmentLocation::Fresh
+                || summary.time_range.end >= wall_time.saturating_sub(RECENT_SPAN),
+            is_in_large_scan: false,
+        }
+    }
+
     /// Loads of different classes are never batched together, since the older ones may wait for the store.
     fn get_age_class(&self) -> &'static str {
         match self.location {
@@ -161,6 +178,7 @@ impl SegmentSource {
             "repeated_search",
             "child",
             "warming",
+            "row_warming",
         ][cause as usize];
         let unit = if self.placement.unit.is_shard_unit() { "shard" } else { "range_or_slot" };
         let age = self.get_age_class();
@@ -191,11 +209,8 @@ pub(crate) struct ChunkLoader {
     pub store: Store,
     pub cache: ByteCache,
     loads: Mutex<HashMap<LoadKey, RunningLoad>>,
-    /// Each has one permit, so that paced loads take turns.
-    pacer: Semaphore,
-    fetch_pacer: Semaphore,
-    /// The recent bytes that searches and new replicas wait for.
-    awaited_bytes: AtomicU64,
+    scheduler: Arc<Scheduler>,
+    budget: BackgroundBudget,
     /// The time at which the hedge budget is full again.
     hedge_refill_time: Mutex<MonotonicTime>,
     pub metrics: FillMetrics,
@@ -211,7 +226,12 @@ pub(crate) fn split_reads(reads: &[ChunkRead], batch_bytes: u64) -> impl Iterato
 }
 
 impl ChunkLoader {
-    pub(crate) fn new(peers: Arc<Peers>, store: Store, cache: ByteCache) -> Arc<Self> {
+    pub(crate) fn new(
+        peers: Arc<Peers>,
+        store: Store,
+        cache: ByteCache,
+        scheduler: Arc<Scheduler>,
+    ) -> Arc<Self> {
         let register = |name, help| peers.environment.register_metric(name, help, Counter::default());
         let metrics = FillMetrics {
             missed_bytes: peers.environment.register_metric(
@@ -237,9 +257,8 @@ impl ChunkLoader {
             store,
             cache,
             loads: Mutex::default(),
-            pacer: Semaphore::new(1),
-            fetch_pacer: Semaphore::new(1),
-            awaited_bytes: AtomicU64::new(0),
+            scheduler,
+            budget: BackgroundBudget::default(),
             hedge_refill_time: Mutex::default(),
             metrics,
         })
@@ -377,11 +396,10 @@ impl ChunkLoader {
         let is_remote =
             |unit| !self.peers.topology.get_topology().is_serving(unit, self.peers.membership.get_node_id());
         // A fresh segment is merged away within seconds, and its owner has it until then. A home answers sooner than a disk.
-        match source.location == SegmentLocation::Fresh || source.placement.fetch_unit.is_some_and(is_remote)
-        {
-            true => self.cache.insert_in_memory(source.segment, chunk.offset, bytes),
-            false => self.cache.insert_with_write_back(source.segment, chunk.offset, bytes),
-        }
+        let is_written_back =
+            source.location != SegmentLocation::Fresh && !source.placement.fetch_unit.is_some_and(is_remote);
+        let options = InsertOptions { is_written_back, expects_reuse: source.is_recent };
+        self.cache.insert_chunk(source.segment, chunk.offset, bytes, options)
     }
 
     /// Completes `load` if `bytes` are its chunk. `phase` names their source.
@@ -389,11 +407,6 @@ impl ChunkLoader {
         self.verify_bytes(load, &bytes)?;
         self.metrics.transferred_bytes.inc_by(bytes.len() as u64);
         let bytes = self.insert_in_cache(load, bytes);
-        // A full cache evicts a chunk without a hit once 3% of its capacity has been inserted after it. That protects
-        // it from scans of old data, but a recent chunk's next search may be a minute away.
-        if load.source.is_recent && load.store_access != StoreAccess::Preferred {
-            self.cache.get_from_memory(load.source.segment, load.chunk);
-        }
         self.complete_load(load, Ok((bytes, phase)));
         Ok(())
     }

@@ -22,8 +22,8 @@ use crate::peers::Hedging;
 use crate::reading::SegmentJob;
 use crate::topology::{Ranking, Topology};
 
-/// Of the searches that lack chunks of a segment, one in this many also loads them, in the background.
-const MISS_COUNT_PER_LOAD: u32 = 3;
+/// Of the searches that lack a chunk, one in this many also loads it, in the background.
+const MISS_COUNT_PER_LOAD: u32 = 2;
 
 /// The replicas to call, which is not empty, and their jobs.
 type HomeJobs = (Vec<Arc<Member>>, Vec<SegmentJob>);
@@ -40,8 +40,6 @@ impl Execution<'_> {
             return Ok(blocked);
         }
         let (topology, mut homes) = (node.peers.topology.get_topology(), BTreeMap::<_, HomeJobs>::new());
-        // In a full cache a load would evict columns that other searches read.
-        let (mut reads, has_room) = (Vec::new(), node.reads.count_spare_bytes() > 0);
         for job in std::mem::take(&mut blocked) {
             let home = self.find_offload_unit(&job).map(|unit| {
                 homes
@@ -52,13 +50,10 @@ impl Execution<'_> {
                 blocked.push(job);
                 continue;
             };
-            let is_small = job.count_missing_bytes() < node.config.min_offloaded_bytes;
-            if is_small || has_room && node.record_miss(job.source.segment, MISS_COUNT_PER_LOAD) {
-                reads.extend(job.list_missing_reads());
-            }
             home_jobs.push(job);
         }
-        node.start_background_load(reads, FillCause::RepeatedSearch);
+        let reads = homes.values().flat_map(|(_, jobs)| jobs).flat_map(SegmentJob::list_missing_reads);
+        node.record_misses(reads, MISS_COUNT_PER_LOAD, FillCause::RepeatedSearch);
         slot.release();
         self.call_homes(homes.into_values().filter(|(_, jobs)| !jobs.is_empty()).collect()).await?;
         Ok(blocked)

@@ -276,6 +276,7 @@ impl SearcherNode {
             prefetch_announced_segments(&execution, &placement);
             let (local_tasks, groups) =
                 self.group_tasks(&placement, execution.get_search_hash(), execution.caches_leaf_results());
+            self.record_demand(local_tasks.iter().map(|index| &placement.tasks[*index]));
             tokio::select! {
                 biased;
                 result = run_distributed(&execution, &local_tasks, &groups, &mut slot) => result?,

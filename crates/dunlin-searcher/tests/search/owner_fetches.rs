@@ -64,9 +64,6 @@ async fn second_search_loads_one_whole_copy_if_it_fits() {
     let (cached_bytes, _) = count_cached_bytes(SearcherConfig::default(), 2).await;
     let expected_bytes = segment_bytes..segment_bytes * 21 / 20 + searched_bytes;
     assert!(expected_bytes.contains(&cached_bytes), "{cached_bytes} is not in {expected_bytes:?}");
-    // 1% of the cache is less than a segment.
-    let config = SearcherConfig { warm_cache_percent: 1, ..SearcherConfig::default() };
-    assert_eq!(count_cached_bytes(config, 2).await.0, searched_bytes);
 }
 
 #[tokio::test(start_paused = true)]

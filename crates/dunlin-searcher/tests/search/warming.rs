@@ -63,3 +63,20 @@ async fn replacement_of_a_home_loads_aged_segments_from_it() {
     assert!(cluster.assert_search(&[&index]).await < STORE_LATENCY);
     assert_eq!(cluster.list_statuses(|status| status.bytes_from_store)[1], 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn home_that_lacks_room_for_whole_segments_keeps_their_searched_columns_and_then_loads_nothing() {
+    // The segments have about 4 MB, of which most are identifiers.
+    let (cluster, index) = start_cluster(55 * MINUTE, 2 << 20, 0).await;
+    let mut call = create_call(&[&index]);
+    call.request.size = 0;
+    // Concurrent loads overfill the cache once, and the next check restores the columns.
+    cluster.sleep_millis(30_000).await;
+    let store_bytes = cluster.sum_statuses(|status| status.bytes_from_store);
+    for level in ["info", "error", "debug", "fatal"] {
+        call.request.query = create_term_query("level", level);
+        cluster.client.search(call.clone()).await.unwrap();
+        cluster.sleep_millis(70_000).await;
+    }
+    assert_eq!(cluster.sum_statuses(|status| status.bytes_from_store), store_bytes);
+}
