@@ -150,10 +150,12 @@ impl ByteCache {
 
     /// Inserts one chunk in the memory tier only, and returns the cached copy.
     pub fn insert_in_memory(&self, segment: SegmentId, offset: u64, bytes: Bytes) -> Bytes {
-        self.insert_chunk(segment, offset, bytes, InsertOptions::default())
+        // `bytes` may be a slice of a larger buffer.
+        self.insert_chunk(segment, offset, Bytes::copy_from_slice(&bytes), InsertOptions::default())
     }
 
-    /// As `insert_in_memory`, with other `options`.
+    /// Inserts and returns `bytes` themselves. They must not be a slice of a larger buffer, which would stay allocated
+    /// without being counted.
     pub fn insert_chunk(
         &self,
         segment: SegmentId,
@@ -162,8 +164,7 @@ impl ByteCache {
         options: InsertOptions,
     ) -> Bytes {
         let Ok(length) = u32::try_from(bytes.len()) else { return bytes };
-        // `bytes` may be a slice of a larger buffer, which would stay allocated without being counted.
-        let (bytes, chunk) = (Bytes::copy_from_slice(&bytes), ChunkRange { offset, length });
+        let chunk = ChunkRange { offset, length };
         let mut memory = self.lock_memory();
         if !memory.is_oversized(chunk) {
             memory.insert_chunk((segment, chunk), bytes.clone(), options);

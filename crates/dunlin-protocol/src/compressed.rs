@@ -1,7 +1,6 @@
 //! The compression of chunks and rows between nodes.
 
-use bytes::Bytes;
-use dunlin_core::codec::{decode_message, encode_message};
+use dunlin_core::codec::{append_message, decode_message, measure_message};
 use dunlin_core::compression::{compress_bytes, decompress_bytes};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -24,24 +23,39 @@ impl<T> From<T> for Compressed<T> {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+enum Encoding<'a, T> {
+    /// With its length. It is part of the message, so its bytes are copied once on each side.
+    Plain(u64, T),
+    Zstd(#[serde(serialize_with = "serialize_frame")] &'a [u8]),
+}
+
+/// serde's default writes a slice byte by byte.
+fn serialize_frame<S: Serializer>(frame: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(frame)
+}
+
 impl<T: Serialize> Serialize for Compressed<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut bytes = encode_message(&self.value).map_err(serde::ser::Error::custom)?;
-        let is_compressed = COMPRESSED_LENGTHS.contains(&bytes.len());
-        if is_compressed {
-            bytes = compress_bytes(&bytes).map_err(serde::ser::Error::custom)?;
+        let length = measure_message(&self.value).map_err(serde::ser::Error::custom)?;
+        if !COMPRESSED_LENGTHS.contains(&length) {
+            return Encoding::Plain(length as u64, &self.value).serialize(serializer);
         }
-        (is_compressed, Bytes::from(bytes)).serialize(serializer)
+        let frame = append_message(&self.value, Vec::with_capacity(length))
+            .and_then(|bytes| compress_bytes(&bytes))
+            .map_err(serde::ser::Error::custom)?;
+        Encoding::<()>::Zstd(&frame).serialize(serializer)
     }
 }
 
 impl<'de, T: serde::de::DeserializeOwned> Deserialize<'de> for Compressed<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (is_compressed, bytes) = <(bool, &[u8])>::deserialize(deserializer)?;
-        let value = match is_compressed {
-            true => decompress_bytes(bytes).and_then(|bytes| decode_message(&bytes)),
-            false => decode_message(bytes),
-        };
-        Ok(Self { value: value.map_err(D::Error::custom)?, received_bytes: bytes.len() as u64 })
+        match Encoding::deserialize(deserializer)? {
+            Encoding::Plain(received_bytes, value) => Ok(Self { value, received_bytes }),
+            Encoding::Zstd(frame) => {
+                let value = decompress_bytes(frame).and_then(|bytes| decode_message(&bytes));
+                Ok(Self { value: value.map_err(D::Error::custom)?, received_bytes: frame.len() as u64 })
+            }
+        }
     }
 }

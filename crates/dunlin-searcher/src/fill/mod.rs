@@ -402,7 +402,7 @@ impl ChunkLoader {
         self.cache.insert_chunk(source.segment, chunk.offset, bytes, options)
     }
 
-    /// Completes `load` if `bytes` are its chunk. `phase` names their source.
+    /// Completes `load` if `bytes`, which share no buffer, are its chunk. `phase` names their source.
     fn accept_bytes(&self, load: &ChunkRead, bytes: Bytes, phase: Phase) -> Result<()> {
         self.verify_bytes(load, &bytes)?;
         self.metrics.transferred_bytes.inc_by(bytes.len() as u64);
@@ -420,6 +420,7 @@ impl ChunkLoader {
         };
         let load_from_disk = async |load: ChunkRead| {
             let Some(bytes) = self.read_from_disk(&load).await else { return Some(load) };
+            let bytes = Bytes::copy_from_slice(&bytes);
             self.complete_load(&load, Ok((self.insert_in_cache(&load, bytes), Phase::DiskLoad)));
             None
         };

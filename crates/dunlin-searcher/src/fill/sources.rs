@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use dunlin_cluster::Member;
 use dunlin_core::{Error, ErrorKind, HashSet, format_error};
-use dunlin_protocol::ReadChunksRequest;
+use dunlin_protocol::{ReadChunksRequest, SegmentLocation};
 use dunlin_scheduler::Phase;
 use futures::future::{BoxFuture, Either, join_all, select};
 use parking_lot::Mutex;
@@ -25,7 +25,7 @@ const MAX_BATCH_BYTES: u64 = 1 << 20;
 pub(super) const WINDOW_BYTES: usize = 4 << 20;
 /// A batch leaves the window after this time, since its source may be waiting for the store.
 const MAX_WINDOW_DURATION: Duration = Duration::from_millis(50);
-/// A home answers from its caches. The next source is asked too after a delay that grows with the batch, since a small one
+/// A home answers from its caches, and a parent has fresh chunks from the owner's memory. The next source is asked too after a delay that grows with the batch, since a small one
 /// costs little to ask for again.
 const MIN_HOME_HEDGE_DELAY: Duration = Duration::from_millis(15);
 const HOME_HEDGE_DELAY_PER_KIB: Duration = Duration::from_micros(60);
@@ -144,13 +144,16 @@ impl ChunkLoader {
             drop(permits);
             if let Some(failed) = failed { failed } else { call.await }
         });
-        // A parent that answers probes is late because of its own sources, which a hedge would load further.
+        // A parent that answers probes may be waiting for the store, which a hedge would load further.
+        let is_from_memory = source == Source::Home
+            || source == Source::Parent && batch[0].source.location == SegmentLocation::Fresh;
         let is_hedged = async {
-            if source == Source::Home {
+            if is_from_memory {
                 environment
                     .sleep(MIN_HOME_HEDGE_DELAY + HOME_HEDGE_DELAY_PER_KIB * (byte_count >> 10) as u32)
                     .await;
-                return true;
+                // The budget keeps a slow owner from getting the requests of all replicas.
+                return source == Source::Home || self.reserve_hedges(Hedge::AfterDelay, [byte_count as u64]);
             }
             self.peers.environment.sleep(OWNER_HEDGE_DELAY).await;
             self.reserve_hedges(Hedge::AfterDelay, [FULL_READ_BYTES])
@@ -161,7 +164,7 @@ impl ChunkLoader {
                 [] => failed,
                 _ => self.load_from_sources(next_sources, failed.into_iter().map(|(load, _)| load).collect(), window).await,
             },
-            true = is_hedged, if source == Source::Home || next_sources == [Source::Store] => {}
+            true = is_hedged, if is_from_memory || next_sources == [Source::Store] => {}
         }
         let (attempt_failures, mut hedge_failures) =
             match select(attempt, self.load_from_sources(next_sources, batch.to_vec(), window)).await {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use dunlin_core::{ErrorKind, format_error};
 use dunlin_protocol::{ObjectId, SegmentLocation};
 use dunlin_scheduler::Phase;
@@ -131,7 +132,8 @@ impl ChunkLoader {
             });
         let accept_chunk = |chunk: &StoredChunk| {
             let accepted = range.clone().and_then(|bytes| {
-                let bytes = bytes.slice((chunk.offset - start) as usize..(chunk.get_end() - start) as usize);
+                let range = (chunk.offset - start) as usize..(chunk.get_end() - start) as usize;
+                let bytes = Bytes::copy_from_slice(&bytes[range]);
                 self.metrics.store_bytes.inc_by(bytes.len() as u64);
                 self.accept_bytes(&chunk.load, bytes, Phase::StoreLoad)
                     .map_err(|error| error.add_context(format_args!("object [{key}] is corrupt")))

@@ -52,3 +52,19 @@ async fn stalled_leaf_delays_a_search_by_10_ms_however_long_earlier_stalls_were(
     let max_duration = *durations.iter().max().unwrap();
     assert!((8..=15).contains(&max_duration.as_millis()), "{durations:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn replica_gets_fresh_chunks_from_the_owner_if_its_parent_stalls() {
+    let (mut cluster, index) =
+        (TestCluster::start(2, SearcherConfig::default()).await, create_index(1, &[1]));
+    cluster.assign_to_all_searchers(&index);
+    // Each segment orders the replicas differently.
+    for _ in 0..8 {
+        cluster.add_segment(&index, 1, 100, Residence::Fresh).await;
+    }
+    cluster.network.isolate_address(&cluster.nodes[3].member.rpc_address);
+    let search = cluster.searchers[0].get_client();
+    let (response, duration) = cluster.measure(search.search(create_call(&[&index]))).await;
+    assert_eq!(read_answer(&response.unwrap()), cluster.compute_answer(&[&index]));
+    assert!(duration < Duration::from_millis(50), "{duration:?}");
+}
