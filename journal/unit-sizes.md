@@ -28,3 +28,8 @@ The first was not built. Stripes, which give each of a fixed number of units eve
   which applied only if no other index and no fetch had put the slot into the table.
 - No search is offloaded for its CPU time any more (`offloading.md`).
 - Units whose first two candidates are equal share one call, unless the root caches their results.
+
+## Ranges
+
+An index left its range at 100,000 rows per core. At `tenth` that gave 840 indexes a shard unit, most with one replica and so without a hedge, and a look-up over 10 or 50 names called about ten of them.
+The limit is now 300,000 rows, as for local fetches, or less if 50 such indexes would not fit in a cache. By calculation such a look-up calls 3.5 shard units instead of 10.5, and a range has 2.4 M rows instead of 1.3.

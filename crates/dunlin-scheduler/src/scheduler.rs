@@ -60,6 +60,8 @@ impl SearchClass {
 
 /// A search that has used 1 ms of CPU time runs after new searches that arrive up to 20 ms later.
 const DEADLINE_FACTOR: u32 = 20;
+/// A hedge starts after the searches that arrive up to this much later. In a queue it would only repeat their work.
+const HEDGE_DEFERRAL: Duration = Duration::from_secs(1);
 /// With more waiters than this per slot of a pool, a tenant's oldest search goes first, so that searches finish one after
 /// another and not all late.
 const MAX_SHARING_WAITERS_PER_SLOT: usize = 8;
@@ -220,6 +222,7 @@ pub struct Ticket {
     /// See `MIN_STANDING_COUNT_PER_CORE`.
     is_reserved: bool,
     is_leaf: bool,
+    is_hedge: bool,
     is_heavy: AtomicBool,
     is_bounded: AtomicBool,
     /// Set by `admit_work`.
@@ -492,6 +495,7 @@ impl Scheduler {
             priority,
             is_reserved,
             is_leaf,
+            is_hedge: false,
             blocked_phase_count: AtomicUsize::new(0),
             max_leaf_cpu_nanos: AtomicU64::new(0),
             slot_start_times: Mutex::default(),
@@ -588,6 +592,12 @@ impl Ticket {
         {
             limits.set_deadline(self.arrival_time + timeout.min(MAX_SEARCH_DURATION));
         }
+        self
+    }
+
+    /// `is_hedge` says that another searcher may be running the same search.
+    pub fn with_hedge(mut self, is_hedge: bool) -> Self {
+        self.is_hedge = is_hedge;
         self
     }
 
@@ -822,7 +832,9 @@ impl Ticket {
             return None;
         }
         state.next_waiter_number += 1;
-        let deadline = self.arrival_time + used_time * DEADLINE_FACTOR;
+        let is_deferred = self.is_hedge && used_time.is_zero();
+        let deadline =
+            self.arrival_time + if is_deferred { HEDGE_DEFERRAL } else { used_time * DEADLINE_FACTOR };
         let key = (self.priority, deadline, state.next_waiter_number);
         let (sender, receiver) = oneshot::channel();
         let waiter = Waiter { due_time: now.max(deadline), arrival_time: self.arrival_time, sender };

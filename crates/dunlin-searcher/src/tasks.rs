@@ -140,6 +140,7 @@ impl SearcherNode {
             ticket: self
                 .scheduler
                 .admit_search(tenant, estimate.priority)?
+                .with_hedge(call.is_repeated_attempt)
                 .with_search_id(search_id)
                 .with_timeout(options.timeout)
                 .with_source_limit(options.max_source_bytes)

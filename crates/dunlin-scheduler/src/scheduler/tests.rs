@@ -355,3 +355,40 @@ async fn one_scan_among_the_leaves_of_bounded_searches_causes_no_refusal() {
         assert_eq!(admit_leaf().is_ok(), is_bounded);
     }
 }
+
+/// Two searchers get 1.5 times their capacity for 1 s. A search has two steps of 2 ms with a call between them, and is hedged to
+/// the other searcher after 40 ms. Returns the steps that ran, and the longest search.
+async fn run_hedged_burst(marks_hedges: bool) -> (usize, Duration) {
+    let environment = &Environment::create_seeded(1);
+    let schedulers = [(); 2].map(|()| Scheduler::new(environment.clone(), &SchedulerConfig::default()));
+    let step_count = AtomicUsize::new(0);
+    let run_attempt = async |number: u32, is_hedge: bool| {
+        let ticket = schedulers[number as usize % 2].admit_search(1, SearchPriority::default()).unwrap();
+        let ticket = ticket.with_hedge(is_hedge && marks_hedges);
+        for _ in 0..2 {
+            let slot = ticket.acquire_slot(Lane::Inline).await;
+            step_count.fetch_add(1, Ordering::Relaxed);
+            environment.sleep(MILLISECOND * 2).await;
+            drop(slot);
+            environment.sleep(MILLISECOND * 60).await;
+        }
+    };
+    let run_hedged = async |number: u32| {
+        environment.sleep(MILLISECOND * number * 4 / 3).await;
+        let start_time = environment.get_monotonic_time();
+        tokio::select! {
+            biased;
+            () = run_attempt(number, false) => {}
+            () = run_later(&schedulers[0], MILLISECOND * 40, run_attempt(number + 1, true)) => {}
+        }
+        environment.get_monotonic_time() - start_time
+    };
+    let max_duration = join_all((0..750).map(run_hedged)).await.into_iter().max().unwrap();
+    (step_count.into_inner(), max_duration)
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_add_no_work_to_saturated_searchers() {
+    let [unmarked, marked] = [run_hedged_burst(false).await, run_hedged_burst(true).await];
+    assert!(unmarked.0 > 2_200 && marked.0 < 1_600, "{unmarked:?} {marked:?}");
+}
