@@ -487,6 +487,7 @@ impl SearcherNode {
         let mut home_tasks = place_tasks(&snapshot);
         let tasks = Vec::from_iter(home_tasks.iter().map(&move_to_partition));
         let execution = Execution::new(self, ticket, deadline, request, (indexes, kinds), &tasks, false)?;
+        self.record_demand(home_tasks.iter());
         let task_indexes = Vec::from_iter(0..tasks.len());
         tokio::select! {
             biased;
