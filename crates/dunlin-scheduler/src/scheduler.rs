@@ -739,10 +739,11 @@ impl Ticket {
         self.phase_times[phase as usize].fetch_add(duration.as_nanos() as u64, Ordering::Relaxed);
     }
 
-    pub async fn measure_phase<T>(&self, phase: Phase, future: impl Future<Output = T>) -> T {
-        let _timer = PhaseTimer(self, phase, self.scheduler.environment.get_monotonic_time());
-        let _guard = (!matches!(phase, Phase::Queue)).then(|| BlockedPhase::start(self));
-        future.await
+    /// The phase starts at once. An `async fn` would store `future` twice.
+    pub fn measure_phase<F: Future>(&self, phase: Phase, future: F) -> impl Future<Output = F::Output> {
+        let timer = PhaseTimer(self, phase, self.scheduler.environment.get_monotonic_time());
+        let guard = (!matches!(phase, Phase::Queue)).then(|| BlockedPhase::start(self));
+        futures::FutureExt::inspect(future, move |_| drop((guard, timer)))
     }
 
     pub async fn run_pool_job<T: Send + 'static>(

@@ -455,8 +455,8 @@ impl RootSearch<'_> {
         result.hits.retain(|hit| !excluded.contains(&hit.segment));
         fetched_segments.clear();
         let (mut rows, excluded_count) = (Vec::new(), excluded.len());
-        let fetch =
-            self.node.fetch_hit_rows(slot, *fetch_deadline, &placement, &result, &self.options.hit_content);
+        let content = &self.options.hit_content;
+        let fetch = Box::pin(self.node.fetch_hit_rows(slot, *fetch_deadline, &placement, &result, content));
         for (segment, fetched) in self.ticket.measure_phase(Phase::Fetch, fetch).await? {
             let error = match fetched {
                 Ok(fetched) => {

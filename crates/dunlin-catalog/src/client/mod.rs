@@ -136,7 +136,7 @@ impl CatalogClient {
         options: ResolveOptions,
     ) -> Result<Arc<[ResolvedIndex]>> {
         if self.1.scope.is_some() {
-            return self.fetch_expression(expression, options).await;
+            return Box::pin(self.fetch_expression(expression, options)).await;
         }
         if let Some(indexes) = self.resolve_cached_names(expression) {
             return Ok(indexes);
@@ -150,7 +150,7 @@ impl CatalogClient {
         {
             return Ok(indexes);
         }
-        self.fetch_expression(expression, options).await
+        Box::pin(self.fetch_expression(expression, options)).await
     }
 
     /// As [`Self::resolve_expression`], but always checked with shard 0 after this call began.

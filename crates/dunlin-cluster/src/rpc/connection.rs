@@ -4,24 +4,25 @@
 //! not running share one system call. Invariant: an idle connection holds no buffer.
 
 use std::io::{self, IoSlice};
-use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::Buf;
 use dunlin_core::{Environment, Error, Timestamp};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::AsyncWrite;
 
 use super::ByteStream;
 use super::frame::{
     Body, FrameKind, FrameParser, FrameQueue, Header, Message, WriteBatch, prepend_clock_frame,
 };
 use super::peer_clock::{PeerClock, decode_time};
+use super::read_ahead::poll_read_bytes;
 
 /// Past this many queued bytes, a client refuses calls and a server stops reading.
 pub(super) const MAX_QUEUED_BYTES: usize = 256 << 20;
-const READ_BUFFER_BYTES: usize = 64 << 10;
+/// Of another size class than the buffer below TLS, since the allocator caches only one block of each.
+const READ_BUFFER_BYTES: usize = 56 << 10;
 /// A write starts with a `Clock` frame once the wall clock has moved this far since the last one.
 const CLOCK_FRAME_INTERVAL_NANOS: u64 = 250_000_000;
 /// Reads and writes before the task yields to others.
@@ -83,7 +84,6 @@ pub(super) async fn run_connection<T>(
         }
     };
     let result = std::future::poll_fn(|context| -> Poll<io::Result<std::convert::Infallible>> {
-        let mut storage = [MaybeUninit::uninit(); READ_BUFFER_BYTES];
         for _ in 0..MAX_ROUNDS_PER_POLL {
             let can_read = {
                 let outbox = &mut state.lock().outbox;
@@ -93,10 +93,11 @@ pub(super) async fn run_connection<T>(
                 }
                 !limits_reading || outbox.frames.get_byte_count() < MAX_QUEUED_BYTES
             };
-            let mut buffer = ReadBuf::uninit(&mut storage);
-            let has_read = can_read && Pin::new(&mut stream).poll_read(context, &mut buffer)?.is_ready();
-            if has_read {
-                let mut input = buffer.filled();
+            let mut has_read = false;
+            if can_read && let Poll::Ready(buffer) = poll_read_bytes(&mut stream, READ_BUFFER_BYTES, context)?
+            {
+                has_read = true;
+                let mut input = &buffer[..];
                 if input.is_empty() {
                     return Poll::Ready(Err(io::Error::new(
                         io::ErrorKind::UnexpectedEof,

@@ -3,23 +3,35 @@
 //! Invariant: unlike `BufReader`, an idle stream holds no buffer.
 
 use std::io::{self, IoSlice};
-use std::mem::MaybeUninit;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, Bytes};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
 
+/// Returns at most `capacity` bytes, and none at the end of `stream`. The allocator returns the block that was freed
+/// last, while an array on the stack would cost a cache miss for the probe of each of its pages.
+pub(super) fn poll_read_bytes(
+    stream: &mut (impl AsyncRead + Unpin),
+    capacity: usize,
+    context: &mut Context,
+) -> Poll<io::Result<Vec<u8>>> {
+    let mut buffer = Vec::with_capacity(capacity);
+    ready!(pin!(stream.read_buf(&mut buffer)).poll(context))?;
+    Poll::Ready(Ok(buffer))
+}
+
 pub struct ReadAheadStream<S> {
     stream: S,
-    unread_bytes: Bytes,
+    buffer: Vec<u8>,
+    /// The bytes of `buffer` before it have been returned.
+    offset: usize,
 }
 
 impl<S> ReadAheadStream<S> {
     pub fn new(stream: S) -> Self {
-        Self { stream, unread_bytes: Bytes::new() }
+        Self { stream, buffer: Vec::new(), offset: 0 }
     }
 }
 
@@ -29,19 +41,15 @@ impl<S: AsyncRead + Unpin> AsyncRead for ReadAheadStream<S> {
         context: &mut Context,
         output: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        if self.unread_bytes.is_empty() {
-            let mut storage = [MaybeUninit::uninit(); READ_AHEAD_BYTES];
-            let mut buffer = ReadBuf::uninit(&mut storage);
-            ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
-            let (prefix, rest) = buffer.filled().split_at(buffer.filled().len().min(output.remaining()));
-            output.put_slice(prefix);
-            self.unread_bytes = Bytes::copy_from_slice(rest);
-        } else if self.unread_bytes.len() <= output.remaining() {
-            output.put_slice(&std::mem::take(&mut self.unread_bytes));
-        } else {
-            let length = output.remaining();
-            output.put_slice(&self.unread_bytes[..length]);
-            self.unread_bytes.advance(length);
+        let Self { stream, buffer, offset } = &mut *self;
+        if buffer.is_empty() {
+            *buffer = ready!(poll_read_bytes(stream, READ_AHEAD_BYTES, context))?;
+        }
+        let length = output.remaining().min(buffer.len() - *offset);
+        output.put_slice(&buffer[*offset..][..length]);
+        *offset += length;
+        if *offset == buffer.len() {
+            (*buffer, *offset) = (Vec::new(), 0);
         }
         Poll::Ready(Ok(()))
     }
