@@ -32,6 +32,8 @@ use crate::process::Process;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const FAULT_DURATION: Duration = Duration::from_secs(30);
+/// The deciles of the share of a searcher's time that its host took in 5 s, on 150 virtual machines.
+const STOLEN_SHARES: [f64; 10] = [0.49, 0.01, 0.22, 0.02, 0.1, 0.01, 0.32, 0.05, 0.15, 0.01];
 /// For the first assignment of shards to end.
 const START_DURATION: Duration = Duration::from_secs(20);
 /// The first lines, which create the indexes, are sent in bulks of this many.
@@ -301,14 +303,18 @@ impl LoadRun {
             });
             join_all(throttles).await;
         };
-        let steal_cpu = async |process: &Process, (mean_pause_seconds, mean_run_seconds): (f64, f64)| {
+        // One pause in 100 is `long_pause_factor` times as long.
+        let steal_cpu = async |process: &Process,
+                               (mean_pause_seconds, mean_run_seconds): (f64, f64),
+                               long_pause_factor: f64| {
             let end_time = executor.get_time() + duration;
             let sleep = |mean_seconds: f64| {
                 executor.sleep_seconds(-executor.draw_f64(f64::EPSILON..1.0).ln() * mean_seconds)
             };
             while executor.get_time() < end_time {
                 executor.pause_process(process.id);
-                sleep(mean_pause_seconds).await;
+                let is_long = long_pause_factor > 1.0 && executor.draw_bool(0.01);
+                sleep(mean_pause_seconds * if is_long { long_pause_factor } else { 1.0 }).await;
                 executor.resume_process(process.id);
                 sleep(mean_run_seconds).await;
             }
@@ -322,11 +328,14 @@ impl LoadRun {
                 throttle_processes(&processes).await
             }
             Some(Disturbance::AllIndexersSlow) => throttle_processes(&indexers).await,
-            Some(Disturbance::StolenCpu) => steal_cpu(&indexers[indexers.len() - 1], (0.02, 0.013)).await,
+            Some(Disturbance::StolenCpu) => {
+                steal_cpu(&indexers[indexers.len() - 1], (0.02, 0.013), 1.0).await
+            }
             Some(Disturbance::StolenSearcherCpu) => {
-                let pauses = searchers.iter().enumerate().map(|(index, process)| {
-                    steal_cpu(process, if index % 10 == 0 { (0.02, 0.08) } else { (0.008, 0.192) })
-                });
+                let pauses = searchers
+                    .iter()
+                    .zip(STOLEN_SHARES.iter().cycle())
+                    .map(|(process, share)| steal_cpu(process, (0.008, 0.008 * (1.0 - share) / share), 8.0));
                 join_all(pauses).await;
             }
             Some(Disturbance::SlowDataPrefix) => store.add_slow_prefix("data-3/".to_owned(), duration),

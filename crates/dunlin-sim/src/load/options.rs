@@ -13,7 +13,7 @@ pub enum Disturbance {
     AllIndexersSlow,
     /// One indexer loses 60% of its time, in pauses of 20 ms on average.
     StolenCpu,
-    /// One searcher in 10 loses 20% of its time in pauses of 20 ms on average, and the others 4% in pauses of 8 ms.
+    /// Each searcher loses 1 to 49% of its time, in pauses of 8 ms on average. One pause in 100 is 8 times as long.
     StolenSearcherCpu,
     /// One data prefix answers after 20 s.
     SlowDataPrefix,
