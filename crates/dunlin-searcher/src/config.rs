@@ -22,6 +22,9 @@ pub struct SearcherConfig {
     pub set_cache_bytes: u64,
     /// A search of this many indexes checks them as a set, which uses no read lease. See `journal/wide-searches.md`.
     pub min_set_index_count: usize,
+    /// A look-up in an index with this many homes of the last hour on a shard first tests their filters on the shard's partition.
+    /// With fewer, calling all of them is faster than a second round.
+    pub min_filtered_home_count: usize,
     /// The budget of combined segments. See `journal/combined-segments.md`.
     pub combined_cache_bytes: u64,
     /// A search of fewer segments on one node uses no combined segment, and fewer due ones start no builds.
@@ -107,6 +110,7 @@ impl Default for SearcherConfig {
             view_cache_bytes: 16 << 20,
             set_cache_bytes: 128 << 20,
             min_set_index_count: 64,
+            min_filtered_home_count: 4,
             combined_cache_bytes: 64 << 20,
             min_combined_segment_count: 32,
             run_cache_bytes: 256 << 20,

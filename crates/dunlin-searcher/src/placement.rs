@@ -2,18 +2,20 @@
 
 use std::cell::LazyCell;
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dunlin_cluster::UnitKey;
 use dunlin_core::{SegmentId, TimeRange};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::SearchRequest;
+use dunlin_segment::Shortcut;
 use dunlin_views::Snapshot;
 
 use crate::messages::SegmentTask;
 use crate::routing::hash_search_shape;
 use crate::topology::Topology;
-use crate::units::PlacementRules;
+use crate::units::{PlacementRules, SegmentPlacement, compute_shard_partition};
 
 pub(crate) struct Placement<'a> {
     rules: PlacementRules<'a>,
@@ -81,6 +83,37 @@ impl<'a> Placement<'a> {
             tasks.sort_by_key(|task| task.entry.summary.time_range.start);
         } else if snapshot.parts.len() > 1 {
             tasks.sort_by_key(|task| Reverse(task.entry.summary.time_range.end));
+        }
+    }
+
+    /// Moves the recent tasks of each index with many homes on a shard to the shard's partition, if `is_lookup`. That tests
+    /// their filters, and calls only the homes of the segments that pass. See `journal/wide-searches.md`.
+    pub(crate) fn move_lookup_to_partitions(&mut self, is_lookup: impl FnOnce() -> bool) {
+        let recent_start = self.rules.recent_start;
+        let find_part = |SegmentTask { index, entry, placement, .. }: &SegmentTask| {
+            let is_filtered =
+                entry.summary.filter_chunk_count > 0 && entry.summary.time_range.end >= recent_start;
+            (is_filtered
+                && !placement.unit.is_shard_unit()
+                && entry.summary.row_count >= self.rules.config.min_distributed_segment_rows)
+                .then_some((*index, entry.summary.id.shard))
+        };
+        let mut homes = BTreeMap::<_, BTreeSet<_>>::new();
+        for task in &self.tasks {
+            find_part(task)
+                .into_iter()
+                .for_each(|part| _ = homes.entry(part).or_default().insert(task.placement.unit));
+        }
+        homes.retain(|_, units| units.len() >= self.rules.config.min_filtered_home_count);
+        if homes.is_empty() || !is_lookup() {
+            return;
+        }
+        Shortcut::PartitionFilters.record_use();
+        for task in &mut self.tasks {
+            if let Some((_, shard)) = find_part(task).filter(|part| homes.contains_key(part)) {
+                let unit = compute_shard_partition(&self.topology.state.assignment, shard);
+                task.placement = SegmentPlacement { unit, fetch_unit: Some(task.placement.unit) };
+            }
         }
     }
 

@@ -26,7 +26,7 @@ use dunlin_core::{
     format_error,
 };
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
-use dunlin_query::{BoundRequest, PartialResult, RequestKind, SearchRequest, SearchResult};
+use dunlin_query::{BoundRequest, PartialResult, RequestKind, SearchPlan, SearchRequest, SearchResult};
 use dunlin_scheduler::{InlineSlot, Phase, Ticket};
 use dunlin_schema::FieldKinds;
 use dunlin_views::{Resolved, Snapshot, SnapshotRequest};
@@ -43,7 +43,7 @@ use crate::node::SearcherNode;
 use crate::placement::Placement;
 use crate::prefetch::prefetch_announced_segments;
 use crate::reading::record_store_failure;
-use crate::routing::compute_time_range;
+use crate::routing::{compute_time_range, is_single_pass, needs_only_hits};
 use crate::shard_kinds::ShardKinds;
 use crate::{SearchOptions, SearchResponse, ShardFailure};
 
@@ -108,6 +108,31 @@ fn create_incomplete_error(error: Error) -> Error {
 fn create_view_error(index: &IndexMetadata, shard: ShardId, error: &Error) -> Error {
     let kind = if error.kind == ErrorKind::SegmentUnavailable { ErrorKind::Unavailable } else { error.kind };
     Error::new(kind, format!("shard {shard} of index [{}]: {error}", index.name))
+}
+
+/// It ignores the stored kinds and the other indexes. A wrong guess costs only time.
+fn is_identifier_lookup(ticket: &Ticket, request: &SearchRequest, index: &IndexMetadata) -> bool {
+    let compile = || SearchPlan::compile_within(request, (&*index.mapping).into(), Some(&ticket.limits));
+    ticket
+        .limits
+        .run_step(create_step_options(ticket, false), compile)
+        .is_ok_and(|plan| plan.is_identifier_lookup())
+}
+
+/// Adds the tasks of `snapshot` for the passes of `request` that find its result.
+fn place_search(
+    placement: &mut Placement<'_>,
+    (ticket, request): (&Ticket, &SearchRequest),
+    snapshot: &Snapshot,
+    is_excluded: impl Fn(SegmentId) -> bool,
+) {
+    placement.add_snapshot(snapshot, request, is_excluded);
+    if let Some(index) = placement.indexes.first()
+        && needs_only_hits(request)
+        && is_single_pass(request)
+    {
+        placement.move_lookup_to_partitions(|| is_identifier_lookup(ticket, request, index));
+    }
 }
 
 impl SearcherNode {
@@ -419,7 +444,7 @@ impl RootSearch<'_> {
         let mut slot = InlineSlot::new(self.ticket);
         slot.acquire().await;
         let mut placement = self.node.create_placement(self.unit, self.indexes, self.time_range);
-        placement.add_snapshot(snapshot, self.request, |id| excluded.contains(&id));
+        place_search(&mut placement, (self.ticket, self.request), snapshot, |id| excluded.contains(&id));
         let mut outcome =
             Outcome { failures: view_failures.clone(), timed_out: *timed_out, ..Outcome::default() };
         outcome.failures.extend(failures.clone());

@@ -114,6 +114,10 @@ pub(crate) fn starts_breadth_first(request: &SearchRequest) -> bool {
     request.count_terms_levels() >= MIN_BREADTH_FIRST_LEVELS && !request.scans_rows
 }
 
+pub(crate) fn needs_only_hits(request: &SearchRequest) -> bool {
+    request.size > 0 && request.aggregations.is_empty()
+}
+
 fn has_top_hits(aggregations: &[Aggregation]) -> bool {
     aggregations.iter().any(|aggregation| aggregation.kind.has_hits() || has_top_hits(&aggregation.children))
 }

@@ -189,6 +189,7 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
             .column_indexes
             .expire_segments(node.environment.get_monotonic_time(), node.environment.get_wall_time());
         node.reads.working_set.renew_segments(&indexed_segments);
+        node.reads.working_set.renew_segments(&node.views.list_filtered_segments());
         node.metrics.index_bytes.set(node.reads.column_indexes.count_bytes() as i64);
         let excess_bytes = node.count_derived_bytes().saturating_sub(node.config.derived_allowance_bytes);
         node.reads.loader.cache.set_reserved_memory(excess_bytes);

@@ -5,6 +5,7 @@
 //! | Range | Those of the small, rarely searched indexes in one range of names, on the shards of one zone |
 //! | Shard | The newest rows and the small segments of any other index on one shard |
 //! | Slot | Its other large segments, by hash of their period |
+//! | Partition | For searches of many indexes and for look-ups, the last hour of a shard or of an owner's shards |
 //!
 //! A slot is the home of its segments: it holds them whole, and serves their searches and fetches. A shard unit is small,
 //! so that it is copied within a second when its index becomes busy. Fetches read every column, several times the bytes of
@@ -53,6 +54,11 @@ pub(crate) fn hash_segment(segment: SegmentId) -> u64 {
 /// The key of `index` on `shard` in the assignment table.
 pub fn compute_shard_unit(index: IndexUuid, shard: ShardId) -> UnitKey {
     UnitKey::from_shard(mix_hashes(hash_index(index), shard.0.into()), shard)
+}
+
+/// The unit that holds the filters of the last hour of `shard`, and the columns that searches of many indexes read.
+pub(crate) fn compute_shard_partition(table: &AssignmentTable, shard: ShardId) -> UnitKey {
+    UnitKey::from_zone(mix_hashes(u64::MAX, shard.0.into()), table.get_shard_zone(shard))
 }
 
 /// Identifies the period of time that a segment shares with its neighbours, one to two times `period_rows` rows in all.

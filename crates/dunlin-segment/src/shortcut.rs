@@ -56,6 +56,8 @@ define_shortcuts! {
     KeyFilter,
     SearchByShard,
     SearchByPartition,
+    /// A look-up tested stored filters on a partition instead of their homes.
+    PartitionFilters,
     TermsPasses,
     TermListing,
     Offloading,

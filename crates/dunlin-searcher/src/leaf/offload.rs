@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dunlin_cluster::{Member, UnitKey};
-use dunlin_core::{Result, TimeRange, format_error};
+use dunlin_core::{Result, SegmentSummary, TimeRange, format_error};
 use dunlin_query::RequestKind;
 use dunlin_scheduler::{InlineSlot, Phase};
 use dunlin_segment::Shortcut;
@@ -20,6 +20,7 @@ use crate::fill::FillCause;
 use crate::messages::SegmentTask;
 use crate::peers::Hedging;
 use crate::reading::SegmentJob;
+use crate::routing::needs_only_hits;
 use crate::topology::{Ranking, Topology};
 
 /// Of the searches that lack a chunk, one in this many also loads it, in the background.
@@ -52,8 +53,20 @@ impl Execution<'_> {
             };
             home_jobs.push(job);
         }
-        let reads = homes.values().flat_map(|(_, jobs)| jobs).flat_map(SegmentJob::list_missing_reads);
-        node.record_misses(reads, MISS_COUNT_PER_LOAD, FillCause::RepeatedSearch);
+        let (filter_jobs, jobs): (Vec<_>, Vec<_>) =
+            homes.values().flat_map(|(_, jobs)| jobs).partition(|job| self.tests_only_filters(job));
+        node.record_misses(
+            jobs.into_iter().flat_map(SegmentJob::list_missing_reads),
+            MISS_COUNT_PER_LOAD,
+            FillCause::RepeatedSearch,
+        );
+        let filter_reads = filter_jobs.into_iter().flat_map(|job| {
+            let SegmentSummary { footer, filter_chunk_count, filter_chunk_length, .. } = job.entry.summary;
+            let filter_start =
+                footer.offset.saturating_sub(u64::from(filter_chunk_count) * u64::from(filter_chunk_length));
+            job.list_missing_reads().filter(move |read| read.chunk.offset >= filter_start)
+        });
+        node.record_misses(filter_reads, 1, FillCause::RepeatedSearch);
         slot.release();
         self.call_homes(homes.into_values().filter(|(_, jobs)| !jobs.is_empty()).collect()).await?;
         Ok(blocked)
@@ -89,8 +102,16 @@ impl Execution<'_> {
                 && !job.run_role.is_counted()
                 && job.is_recent()
                 && self.request.kind == RequestKind::Search
-                && self.lacks_many_bytes(job)
+                && (self.lacks_many_bytes(job) || self.tests_only_filters(job))
         })
+    }
+
+    /// Whether `job` is a look-up on a partition. That keeps the footer and the filter, and leaves the few segments that pass
+    /// to their homes.
+    fn tests_only_filters(&self, job: &SegmentJob) -> bool {
+        !job.source.placement.unit.is_shard_unit()
+            && needs_only_hits(self.request)
+            && self.plans[self.tasks[job.task_index].index as usize].is_identifier_lookup()
     }
 
     /// The other searchers that serve `home` and answer, best first.

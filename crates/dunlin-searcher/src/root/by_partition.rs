@@ -36,7 +36,7 @@ use crate::node::SearcherNode;
 use crate::peers::{Hedging, Reply};
 use crate::routing::{compute_set_unit, compute_time_range, is_single_pass};
 use crate::shard_kinds::SetFirstValues;
-use crate::units::{SegmentPlacement, mix_hashes};
+use crate::units::{SegmentPlacement, compute_shard_partition, mix_hashes};
 use crate::{SearchResponse, ShardFailure};
 
 /// With fewer of a set's indexes per shard, a partition has all the shards of one owner, which one request checks.
@@ -121,11 +121,12 @@ impl TimedResponse for PartitionSearchResponse {
 /// The unit that searches `shard` for a set. `set_unit` is `None` if the shard is a partition by itself, which all such sets
 /// share. An owner's shards may hold more than one cache, so each set has its own partition of them.
 fn compute_partition_unit(state: &ClusterState, shard: ShardId, set_unit: Option<UnitKey>) -> UnitKey {
-    let hash = match set_unit.zip(state.get_shard_owner(shard)) {
-        Some((set_unit, owner)) => mix_hashes(set_unit.0, owner.id.0),
-        None => mix_hashes(u64::MAX, shard.0.into()),
-    };
-    UnitKey::from_zone(hash, state.assignment.get_shard_zone(shard))
+    match set_unit.zip(state.get_shard_owner(shard)) {
+        Some((set_unit, owner)) => {
+            UnitKey::from_zone(mix_hashes(set_unit.0, owner.id.0), state.assignment.get_shard_zone(shard))
+        }
+        None => compute_shard_partition(&state.assignment, shard),
+    }
 }
 
 /// Such an error counts only once the kinds from which the request was bound are confirmed.

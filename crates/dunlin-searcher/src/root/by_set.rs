@@ -14,10 +14,11 @@ use dunlin_schema::FieldKinds;
 use dunlin_segment::Shortcut;
 use dunlin_views::{Resolved, SetCheck, SetSelection};
 
-use super::{MAX_STALE_RESTART_COUNT, RootSearch};
+use super::{MAX_STALE_RESTART_COUNT, RootSearch, is_identifier_lookup};
 use crate::SearchResponse;
 use crate::config::RECENT_SPAN;
 use crate::leaf::create_step_options;
+use crate::routing::needs_only_hits;
 
 /// A look-up in fewer indexes causes few builds, and usually has read leases.
 const MIN_LOOKUP_SET_INDEX_COUNT: usize = 4;
@@ -84,23 +85,13 @@ impl RootSearch<'_> {
     /// read leases and no cached fallback, so other searches use them only for many indexes.
     pub(super) fn checks_views_as_set(&self) -> bool {
         let RootSearch { node, ticket, indexes, request, options, .. } = *self;
-        // The stored kinds are not known yet. A wrong guess costs only time.
-        let is_lookup = || {
-            let compile =
-                || SearchPlan::compile_within(request, (&*indexes[0].mapping).into(), Some(&ticket.limits));
-            ticket
-                .limits
-                .run_step(create_step_options(ticket, false), compile)
-                .is_ok_and(|plan| plan.is_identifier_lookup())
-        };
-        let needs_only_hits = request.size > 0 && request.aggregations.is_empty();
         !request.scans_rows
             && (indexes.len() >= node.config.min_set_index_count
                 || indexes.len() >= MIN_LOOKUP_SET_INDEX_COUNT
-                    && needs_only_hits
+                    && needs_only_hits(request)
                     && !options.allow_partial_results
                     && !request.needs_statistics()
-                    && is_lookup())
+                    && is_identifier_lookup(ticket, request, &indexes[0]))
     }
 
     fn bind_set(&self, stored_kinds: Vec<Arc<FieldKinds>>) -> Result<SetBinding> {

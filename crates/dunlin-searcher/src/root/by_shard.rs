@@ -16,7 +16,7 @@ use dunlin_views::{Resolved, SnapshotRequest};
 use futures::FutureExt;
 use futures::future::try_join_all;
 
-use super::{RootSearch, run_distributed};
+use super::{RootSearch, place_search, run_distributed};
 use crate::fan_out::FanOut;
 use crate::leaf::Execution;
 use crate::load_meter::RequestCost;
@@ -270,7 +270,7 @@ impl SearcherNode {
             let (mut slot, unit) = (InlineSlot::new(ticket), compute_shard_unit(index.uuid, *shard));
             slot.acquire().await;
             let mut placement = self.create_placement(Some(unit), indexes, time_range);
-            placement.add_snapshot(&snapshot, request, |_| false);
+            place_search(&mut placement, (ticket, request), &snapshot, |_| false);
             let execution =
                 Execution::new(self, ticket, deadline, request, (indexes, kinds), &placement.tasks, false)?;
             prefetch_announced_segments(&execution, &placement);

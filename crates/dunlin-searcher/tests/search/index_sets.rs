@@ -109,3 +109,27 @@ async fn lookup_in_a_few_indexes_checks_them_as_a_set() {
     assert_eq!(executed_counts, [13, 14]);
     assert!(cluster.owner.lock().view_requests.is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn lookup_in_a_large_index_calls_only_the_home_of_its_hit() {
+    let (mut cluster, index) =
+        (TestCluster::start(20, create_distributed_config()).await, create_index(1, &[1]));
+    for _ in 0..12 {
+        cluster.add_segment(&index, 1, 30_000, Residence::OwnerAndStore).await;
+    }
+    let source = cluster.compute_answer(&[&index]).1.remove(0);
+    let mut call = create_call(&[&index]);
+    call.request.query = create_term_query("trace", source.rsplit('"').nth(1).unwrap());
+    let mut call_counts = Vec::new();
+    for size in 1..=2 {
+        // No result is cached for another size.
+        call.request.size = size;
+        let earlier_count = count_calls(&cluster, "LeafRequest");
+        let response = cluster.client.search(call.clone()).await.unwrap();
+        assert_eq!(read_answer(&response), Answer(1, vec![source.clone()]));
+        call_counts.push(count_calls(&cluster, "LeafRequest") - earlier_count);
+        cluster.sleep_millis(1_000).await;
+    }
+    // The first finds the partition without filters.
+    assert!(call_counts[0] > 6 && call_counts[1] <= 2, "{call_counts:?}");
+}

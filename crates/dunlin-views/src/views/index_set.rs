@@ -216,6 +216,11 @@ impl ViewCache {
         }
     }
 
+    /// The small segments of the cached sets, in no order. Searches read their key filters instead of their chunks.
+    pub fn list_filtered_segments(&self) -> Vec<SegmentId> {
+        self.sets.filters.list_segments()
+    }
+
     pub fn count_set_bytes(&self) -> u64 {
         self.sets.filters.count_bytes()
             + self.sets.sets.lock().values().map(|set| set.view.memory_size).sum::<u64>()

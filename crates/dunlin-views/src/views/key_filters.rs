@@ -28,6 +28,10 @@ impl KeyFilters {
         self.byte_count.load(Ordering::Relaxed)
     }
 
+    pub(super) fn list_segments(&self) -> Vec<SegmentId> {
+        self.slots.lock().keys().copied().collect()
+    }
+
     pub(super) fn find_slot(&self, segment: SegmentId) -> Option<Arc<FilterSlot>> {
         self.slots.lock().get(&segment)?.upgrade()
     }

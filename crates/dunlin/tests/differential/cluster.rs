@@ -90,6 +90,7 @@ fn draw_searcher_config(random: &mut Rng, core_count: u64) -> SearcherConfig {
         min_offloaded_bytes: random.u64(1..8 << 10),
         max_inline_duration: Duration::from_micros(random.u64(..300)),
         warm_cache_percent: random.u64(..60),
+        min_filtered_home_count: 1,
         ..SearcherConfig::default()
     }
 }
