@@ -187,7 +187,9 @@ impl RootSearch<'_> {
                 let stored_kinds = merge_stored_kinds(self.indexes, &shards);
                 let searched = match self.bind_request(&stored_kinds) {
                     Ok(bound) if !self.with_binding(&bound).can_search_by_partition() => break,
-                    Ok(bound) => self.search_bound_partitions(&bound, stored_kinds, &mut shards).await,
+                    Ok(bound) => {
+                        self.search_bound_partitions(&bound, &bound.request, stored_kinds, &mut shards).await
+                    }
                     Err(error) => Err(error),
                 };
                 match searched {
@@ -207,15 +209,17 @@ impl RootSearch<'_> {
         Ok(None)
     }
 
-    /// Returns `None` if the views' first values change `bound`, which follows from `stored_kinds`.
+    /// Returns `None` if the views' first values change `bound`, which follows from `stored_kinds`. `request` is that of
+    /// `bound`, or one that replaces it.
     async fn search_bound_partitions(
         &self,
         bound: &BoundRequest,
+        request: &Arc<SearchRequest>,
         mut stored_kinds: Vec<Arc<FieldKinds>>,
         shards: &mut RootShards,
     ) -> Result<Option<Resolved<(SearchResponse, u32)>>> {
-        let search = self.with_binding(bound);
-        let RootSearch { node, ticket, indexes, request, kinds, options, deadline, .. } = search;
+        let search = RootSearch { request, ..self.with_binding(bound) };
+        let RootSearch { node, ticket, indexes, kinds, options, deadline, .. } = search;
         let merged = Execution::new(node, ticket, deadline, request, (indexes, kinds), &[], false)?;
         let responses = search.call_all_partitions(Some(&merged), shards).await?;
         if !responses.stale_indexes.is_empty() {
@@ -229,6 +233,10 @@ impl RootSearch<'_> {
         }
         let (mut slot, mut rows) = (InlineSlot::new(ticket), Vec::new());
         slot.acquire().await;
+        if let Some(request) = &merged.resolve_pruned_terms()?.map(Arc::new) {
+            drop((slot, merged));
+            return Box::pin(self.search_bound_partitions(bound, request, stored_kinds, shards)).await;
+        }
         let result = merged.finalize_result()?;
         let mut placement = node.create_placement(self.unit, indexes, search.time_range);
         placement.tasks = responses.hit_segments;
@@ -495,6 +503,7 @@ impl SearcherNode {
             result = execution.run_tasks(&task_indexes, &mut slot) => result?,
             never = async { Box::pin(self.views.renew_leases(&snapshot)).await } => match never {},
         }
+        execution.prune_terms(&mut slot).await?;
         let searched = execution.into_response();
         let hit_ids: HashSet<_> = searched.result.get_hits().iter().map(|hit| hit.segment).collect();
         home_tasks.retain(|task| hit_ids.contains(&task.entry.summary.id));
