@@ -34,7 +34,11 @@ pub(crate) struct Run {
 
 pub(crate) fn may_join_run(summary: &SegmentSummary, config: &SearcherConfig) -> bool {
     (summary.byte_count >= config.min_run_segment_bytes || summary.row_count >= config.min_run_segment_rows)
-        && summary.time_range.end.saturating_sub(summary.time_range.start) <= MAX_MEMBER_SPAN
+        && !has_late_lines(summary)
+}
+
+pub(crate) fn has_late_lines(summary: &SegmentSummary) -> bool {
+    summary.time_range.end.saturating_sub(summary.time_range.start) > MAX_MEMBER_SPAN
 }
 
 /// Returns the runs that the recent segments of `tasks`, which are in none, can form now.

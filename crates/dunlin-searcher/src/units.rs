@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::SearcherConfig;
+use crate::runs::has_late_lines;
 
 /// Bounds the entries that slots take in the assignment table.
 const SLOT_COUNT: u64 = 2_048;
@@ -34,6 +35,9 @@ const TIER_BYTES_PER_UNIT_ROW: u64 = 1_024;
 /// Searches disagree about the end of a shard unit by up to this share of its rows. So they reach a new home one by one,
 /// and it gets replicas as its load rises.
 const HANDOVER_ROW_DIVISOR: u64 = 4;
+/// A shard unit also keeps older segments of late lines, with up to this share of its rows. They share no home with others,
+/// so the shortest ranges would need a call for them alone.
+const LATE_ROW_DIVISOR: u64 = 3;
 
 /// The finalizer of SplitMix64, over two inputs.
 pub(crate) fn mix_hashes(first: u64, second: u64) -> u64 {
@@ -81,6 +85,22 @@ fn find_sequence_period(summary: &SegmentSummary, period_rows: u64) -> Option<u6
     let row_count = u64::from(summary.row_count).max(1);
     let length_bits = (length.saturating_mul(period_rows) / row_count).max(1).ilog2().min(61) + 1;
     (length >= row_count).then_some(summary.max_sequence.0 >> length_bits << length_bits)
+}
+
+/// Sums the rows of `segments`, which descend by the end of their time range, through the first for whose sum `has_room` is
+/// false. Also returns the time after that segment's end, if there is such a segment.
+fn take_newest_rows<'a>(
+    segments: impl Iterator<Item = &'a SegmentSummary>,
+    has_room: impl Fn(u64) -> bool,
+) -> (u64, Option<Timestamp>) {
+    let mut row_count = 0;
+    for summary in segments {
+        row_count += u64::from(summary.row_count);
+        if !has_room(row_count) {
+            return (row_count, Some(summary.time_range.end.saturating_add(1)));
+        }
+    }
+    (row_count, None)
 }
 
 /// The slot that a segment shares with the others of its `period`.
@@ -150,17 +170,20 @@ impl<'a> PlacementRules<'a> {
         };
         let handover_rows = max_unit_rows / HANDOVER_ROW_DIVISOR;
         let search_rows = LazyCell::new(|| max_unit_rows - hash_search() % handover_rows.max(1));
-        let (mut row_count, mut unit_start) = (0, self.recent_start);
-        for entry in segments.iter().take_while(|entry| entry.summary.time_range.end >= self.recent_start) {
-            row_count += u64::from(entry.summary.row_count);
-            if row_count > max_unit_rows - handover_rows && row_count > *search_rows {
-                unit_start = entry.summary.time_range.end.saturating_add(1);
-                break;
-            }
-        }
+        let recent = segments.iter().map(|entry| &entry.summary);
+        let recent = recent.take_while(|summary| summary.time_range.end >= recent_start);
+        let (row_count, unit_start) = take_newest_rows(recent.clone(), |row_count| {
+            row_count <= max_unit_rows - handover_rows || row_count <= *search_rows
+        });
+        let late_start = unit_start.and_then(|unit_start| {
+            let late = recent.filter(|summary| has_late_lines(summary));
+            take_newest_rows(late, |row_count| row_count <= *search_rows / LATE_ROW_DIVISOR)
+                .1
+                .map(|late_start| late_start.min(unit_start))
+        });
         // Larger homes save calls, but a cache must hold several.
         let home_rows = config.partition_rows.saturating_mul(self.core_count.saturating_sub(1).isqrt() + 1);
-        let is_large_index = row_count > max_local_rows || unit_start > recent_start;
+        let is_large_index = row_count > max_local_rows || unit_start.is_some();
         let unit = match is_large_index || row_count > self.cache_bytes / CACHE_BYTES_PER_RANGE_ROW {
             true => compute_shard_unit(uuid, shard),
             false => find_unit(table, index, shard),
@@ -171,7 +194,8 @@ impl<'a> PlacementRules<'a> {
                 let period = find_sequence_period(summary, home_rows);
                 compute_slot(uuid, summary, period.unwrap_or_else(|| hash_time_period(summary, home_rows)))
             };
-            if is_large && summary.time_range.end < unit_start {
+            let start = if has_late_lines(summary) { late_start } else { unit_start };
+            if is_large && summary.time_range.end < start.unwrap_or(recent_start) {
                 let unit = match summary.time_range.end >= recent_start {
                     true => compute_home(),
                     false => compute_slot(uuid, summary, hash_time_period(summary, config.partition_rows)),
@@ -229,7 +253,7 @@ mod tests {
     fn place_segments_in_tier(
         minute_count: i64,
         row_count: u32,
-        (searcher_count, core_count): (u64, u64),
+        searcher_and_core_counts: (u64, u64),
         search_hash: u64,
     ) -> Vec<SegmentPlacement> {
         let create_entry = |minute: i64| {
@@ -238,6 +262,14 @@ mod tests {
             Arc::new(SegmentEntry { summary, location: SegmentLocation::Fresh, deletes: None })
         };
         let segments: Vec<_> = (0..minute_count).map(create_entry).collect();
+        place_entries(&segments, searcher_and_core_counts, search_hash)
+    }
+
+    fn place_entries(
+        segments: &[Arc<SegmentEntry>],
+        (searcher_count, core_count): (u64, u64),
+        search_hash: u64,
+    ) -> Vec<SegmentPlacement> {
         let (table, config, index) =
             (&AssignmentTable::default(), &SearcherConfig::default(), create_index("logs"));
         let rules = PlacementRules {
@@ -247,7 +279,7 @@ mod tests {
             searcher_count,
             recent_start: -59 * MINUTE,
         };
-        let place_segment = rules.create_placer(table, &index, ShardId(1), &segments, &|| search_hash);
+        let place_segment = rules.create_placer(table, &index, ShardId(1), segments, &|| search_hash);
         segments.iter().map(|entry| place_segment(&entry.summary)).collect()
     }
 
@@ -307,6 +339,25 @@ mod tests {
                 "{row_counts:?}"
             );
         }
+    }
+
+    #[test]
+    fn shard_unit_keeps_a_bounded_number_of_older_segments_of_late_lines() {
+        // Each minute has a segment of 500,000 rows, and every fourth also one of 40,000 that spans 9 minutes.
+        let create_entry = |minute: i64, row_count: u32, span_minutes: i64| {
+            let time_range = TimeRange { start: -(minute + span_minutes) * MINUTE, end: -minute * MINUTE };
+            let summary = create_summary((minute * 10 + span_minutes) as u64, row_count, time_range);
+            Arc::new(SegmentEntry { summary, location: SegmentLocation::Fresh, deletes: None })
+        };
+        let list_entries = |minute| {
+            std::iter::once(create_entry(minute, 500_000, 1))
+                .chain((minute % 4 == 3).then(|| create_entry(minute, 40_000, 9)))
+        };
+        let segments: Vec<_> = (0..59).flat_map(list_entries).collect();
+        let placements = place_entries(&segments, (16, 1), 0);
+        let kept = segments.iter().zip(placements).filter(|(_, placement)| placement.unit.is_shard_unit());
+        let row_counts = Vec::from_iter(kept.map(|(entry, _)| entry.summary.row_count));
+        assert_eq!(row_counts, [&[500_000; 2][..], &[40_000; 8]].concat());
     }
 
     #[test]
