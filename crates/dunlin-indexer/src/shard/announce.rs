@@ -11,8 +11,6 @@ use dunlin_segment::BuiltSegment;
 
 use super::Shard;
 
-/// A searcher loads a smaller segment in about one round trip.
-const MIN_ANNOUNCED_BYTES: usize = 64 << 10;
 /// New rows become visible this much later, so it is only enough for a few round trips.
 pub(super) const REFRESH_NOTICE: Duration = Duration::from_millis(150);
 const MERGE_NOTICE: Duration = Duration::from_millis(300);
@@ -35,15 +33,14 @@ impl Drop for Announcement<'_> {
 }
 
 impl Shard {
-    /// `None` if the segment is small, or its index is searched too rarely for a search to see the announcement.
+    /// `None` if the segment's index is searched too rarely for a search to see the announcement.
     pub(super) fn announce_segment(
         &self,
         index: IndexUuid,
         built: &BuiltSegment,
     ) -> Option<Announcement<'_>> {
         let (id, now) = (built.summary.id, self.node.get_time());
-        let is_busy = || self.views.lock().lists.get(&index).is_some_and(|list| list.is_busy(now));
-        if built.bytes.len() < MIN_ANNOUNCED_BYTES || !is_busy() {
+        if !self.views.lock().lists.get(&index).is_some_and(|list| list.is_busy(now)) {
             return None;
         }
         self.node.segments.resident.set_announced_bytes(id, Some(built.bytes.clone()));

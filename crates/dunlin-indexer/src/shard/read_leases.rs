@@ -23,7 +23,11 @@ use super::announce::REFRESH_NOTICE;
 pub(super) const MAX_VIEW_AGE: Duration = Duration::from_secs(4);
 /// The longest time that a renewal waits for an announcement or an advance.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
-/// A node is slow if it confirms an invalidation, or wakes from a timer, this late.
+/// Leases allow for builds of up to this long, so they outlast the announcement that renews them.
+const MAX_BUILD_DURATION: Duration = Duration::from_millis(300);
+/// Multiplies the expected duration of the builds at each advance.
+const BUILD_DURATION_DECAY: f64 = 0.9;
+/// A node is slow if it wakes from a timer this late, or confirms an invalidation this much later than most holders.
 const SLOW_NODE_DELAY: Duration = Duration::from_millis(100);
 /// How long a node counts as slow, and how long frequent forced advances suspend a shard's leases.
 const PENALTY_DURATION: Duration = Duration::from_secs(10);
@@ -51,6 +55,8 @@ pub(super) struct ReadLeases {
     build_time: MonotonicTime,
     /// The earliest time at which it makes them visible.
     publish_time: MonotonicTime,
+    /// The decaying maximum of the times from `build_time` to the end of the builds.
+    build_duration: Duration,
     /// Until this time leases outlast `publish_time`, because this node may not be running then.
     slow_owner_end: MonotonicTime,
     /// Oldest first.
@@ -73,6 +79,7 @@ impl ReadLeases {
     /// Returns the time at which the announced view is to become visible.
     pub(super) fn record_announcement(&mut self, now: MonotonicTime) -> MonotonicTime {
         self.event_number += 1;
+        self.build_duration = self.build_duration.max(now - self.build_time).min(MAX_BUILD_DURATION);
         self.publish_time = self.publish_time.max(now + REFRESH_NOTICE);
         self.publish_time
     }
@@ -85,16 +92,21 @@ impl ReadLeases {
         }
     }
 
-    pub(super) fn schedule_advance(
-        &mut self,
-        build_time: MonotonicTime,
-        build_duration: Duration,
-        now: MonotonicTime,
-    ) {
+    pub(super) fn schedule_advance(&mut self, build_time: MonotonicTime, now: MonotonicTime) {
         self.event_number += 1;
         self.build_time = build_time;
-        self.publish_time = build_time + build_duration.min(REFRESH_NOTICE) + REFRESH_NOTICE;
+        self.build_duration = self.build_duration.mul_f64(BUILD_DURATION_DECAY);
+        self.publish_time = build_time + self.build_duration + REFRESH_NOTICE;
         self.holders.retain(|_, holder| (holder.lease_end + HOLD_TIMEOUT).max(holder.penalty_end) > now);
+    }
+
+    /// A delay that most holders share is this node's own, and without leases their searches would add to its load.
+    fn penalize_slow_holders(&mut self, mut delays: Vec<(Duration, NodeId)>, now: MonotonicTime) {
+        delays.sort_unstable();
+        let usual_delay = (delays.len() / 2).checked_sub(1).map_or(Duration::ZERO, |index| delays[index].0);
+        for (_, id) in delays.iter().filter(|(delay, _)| *delay > usual_delay + SLOW_NODE_DELAY) {
+            self.holders.entry(*id).and_modify(|holder| holder.penalty_end = now + PENALTY_DURATION);
+        }
     }
 
     /// Returns the end of the lease, which is at most `limit`, or `None` if `id` gets no leases at present.
@@ -182,12 +194,11 @@ impl Shard {
             let now = self.node.get_time();
             if let Some(holder) = self.read_leases.lock().holders.get_mut(&id) {
                 holder.lease_end = holder.lease_end.min(now);
-                if now - start_time > SLOW_NODE_DELAY {
-                    holder.penalty_end = now + PENALTY_DURATION;
-                }
             }
+            (now - start_time, id)
         };
-        join_all(holders.into_iter().map(invalidate_lease)).await;
+        let delays = join_all(holders.into_iter().map(invalidate_lease)).await;
+        self.read_leases.lock().penalize_slow_holders(delays, self.node.get_time());
     }
 
     /// Returns when the holders, if any, have been sent the present announcements.
@@ -207,5 +218,49 @@ impl Shard {
             self.wait_until(|| self.views.lock().sequence >= sequence).await?;
         }
         self.wait_until_visible(sequence).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_time(milliseconds: u64) -> MonotonicTime {
+        MonotonicTime(Duration::from_millis(milliseconds))
+    }
+
+    fn request_lease(leases: &mut ReadLeases, id: u64, now: MonotonicTime) -> Option<MonotonicTime> {
+        let limit = now + OWNERSHIP_LEASE;
+        leases.grant_lease((NodeId(id), &Address::new("searcher")), SequenceNumber(1), limit, now)
+    }
+
+    #[test]
+    fn penalizes_only_holders_that_are_slower_than_most() {
+        for (delays, expected_count) in [(&[300][..], 1), (&[300, 320, 350, 310], 0), (&[5, 8, 10, 300], 1)] {
+            let (mut leases, now) = (ReadLeases::default(), create_time(10_000));
+            let ids = 0..delays.len() as u64;
+            ids.clone().for_each(|id| _ = request_lease(&mut leases, id, now));
+            let delays =
+                delays.iter().zip(0..).map(|(&delay, id)| (Duration::from_millis(delay), NodeId(id)));
+            leases.penalize_slow_holders(delays.collect(), now);
+            assert_eq!(
+                ids.filter(|&id| request_lease(&mut leases, id, now).is_none()).count(),
+                expected_count
+            );
+        }
+    }
+
+    #[test]
+    fn leases_outlast_builds_of_varying_duration() {
+        let mut leases = ReadLeases::default();
+        for (second, build_milliseconds) in (10..).zip([200, 10, 10, 160, 20, 150, 10, 10, 120]) {
+            let (now, build_time) = (create_time(second * 1_000 - 700), create_time(second * 1_000));
+            leases.schedule_advance(build_time, now);
+            let lease_end = request_lease(&mut leases, 1, now).unwrap();
+            let announcement_time = build_time + Duration::from_millis(build_milliseconds);
+            // The holder subtracts about this much for clock drift.
+            assert!(second == 10 || lease_end - Duration::from_millis(120) > announcement_time, "{second}");
+            leases.record_announcement(announcement_time);
+        }
     }
 }

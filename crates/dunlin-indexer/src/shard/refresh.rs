@@ -460,13 +460,12 @@ impl Shard {
         // The shards of a node start together, and should not build together.
         let mut deadline =
             self.node.get_time() + environment.apply_jitter(interval * 2).saturating_sub(interval);
-        let mut build_duration = Duration::ZERO;
         loop {
-            self.read_leases.lock().schedule_advance(deadline, build_duration, self.node.get_time());
+            self.read_leases.lock().schedule_advance(deadline, self.node.get_time());
             self.progress_signal.notify_waiters();
             let is_awaited = self.wait_for_advance_signal(deadline).await;
             deadline = self.node.get_time() + interval;
-            build_duration = self.advance_views(is_awaited).await;
+            self.advance_views(is_awaited).await;
             self.refreshes.flush_signal.notify_one();
         }
     }
@@ -479,9 +478,8 @@ impl Shard {
         signal.is_some()
     }
 
-    /// Builds the segments of the indexes being searched, then makes every durable write visible. Returns the
-    /// duration of the builds.
-    async fn advance_views(self: &Arc<Self>, mut is_awaited: bool) -> Duration {
+    /// Builds the segments of the indexes being searched, then makes every durable write visible.
+    async fn advance_views(self: &Arc<Self>, mut is_awaited: bool) {
         let now = self.node.get_time();
         let (sequence, searched_indexes) = {
             let state = self.state.lock();
@@ -541,7 +539,6 @@ impl Shard {
             let publish = move |(_guard, refresh)| shard.publish_refresh(refresh);
             self.node.environment.spawn_task(late_refreshes.map(publish).collect());
         }
-        built_time - now
     }
 
     /// Returns the finished refreshes. If other tenants' searches would wait for the rest, it returns those as a stream,
