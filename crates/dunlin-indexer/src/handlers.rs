@@ -104,7 +104,10 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
             .shards
             .iter()
             .map(|request| async { node.get_served_shard(request.shard)?.get_view(request).await });
-        Ok(ViewResponse { views: join_all(views).await, request_interval })
+        let views = join_all(views).await;
+        let segments = node.segments.collect_new_segments(&request, &views);
+        node.metrics.served_chunk_bytes.inc_by(segments.iter().map(|(_, bytes)| bytes.len() as u64).sum());
+        Ok(ViewResponse { views, request_interval, segments: segments.into() })
     });
     register_handler(node, server, |node, request: SetViewRequest| async move {
         node.metrics.view_checks.inc_by(request.shards.len() as u64);

@@ -55,12 +55,14 @@ pub struct ViewRequest {
     pub shards: Vec<ShardViewRequest>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct ViewResponse {
     /// In the order of the request.
     pub views: Vec<Result<ShardView, Error>>,
     /// The time that each node should leave between its requests to this owner. It is 0 unless the owner gets too many.
     pub request_interval: Duration,
+    /// Whole segments of one chunk each. See [`IndexViewRequest::known_segment_number`].
+    pub segments: crate::Compressed<Vec<(SegmentId, Bytes)>>,
 }
 
 /// Bounds [`ViewResponse::request_interval`], and so what pacing adds to a search.
@@ -103,6 +105,9 @@ pub struct IndexViewRequest {
     pub start_time: Timestamp,
     /// The version of the caller's cached view for the same `start_time`.
     pub known_version: Option<ViewVersion>,
+    /// Set by a caller that will search the new segments itself: the highest number of that epoch in its cached view.
+    /// A [`ViewResponse`] then has the small segments with higher numbers, which saves the search a round trip.
+    pub known_segment_number: Option<u64>,
 }
 
 /// Identifies one state of one index's segment list and first values on one shard.

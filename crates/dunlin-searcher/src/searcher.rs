@@ -277,6 +277,8 @@ impl Searcher {
         });
         node.register_handlers(server);
         node.views.announcement_handler.get_or_init(|| crate::prefetch::create_announcement_handler(&node));
+        node.views
+            .set_segment_receiver(Box::new(crate::owner_fetch::NewSegmentReceiver(Arc::downgrade(&node))));
         let client = SearchClient::create_for_node(peers, catalog, &node.config, Arc::downgrade(&node));
         let _tasks = [
             environment.spawn_guarded_task(run_periodic_work(node.clone())),

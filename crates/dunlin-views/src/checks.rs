@@ -4,7 +4,7 @@
 //! Invariant: a check is answered by a request that was sent after the check was submitted. Equal checks
 //! share an answer only while they wait to be sent.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dunlin_cluster::{Member, Membership};
@@ -14,6 +14,8 @@ use dunlin_protocol::{MAX_VIEW_REQUEST_INTERVAL, ShardView, ShardViewRequest, Vi
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
+
+use crate::SegmentReceiver;
 
 /// An owner answers a batch when its slowest check is ready, so checks are batched by how slow they may be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -37,6 +39,7 @@ pub(crate) struct CheckBatcher {
     /// The earliest time of the next request to each owner that has asked for pacing.
     send_times: Mutex<HashMap<NodeId, MonotonicTime>>,
     pub owner_request_count: Counter,
+    pub segment_receiver: OnceLock<Box<dyn SegmentReceiver>>,
 }
 
 impl CheckBatcher {
@@ -45,6 +48,7 @@ impl CheckBatcher {
         Arc::new(Self {
             owner_request_count: environment.register_metric("view_checks", help, Counter::default()),
             batches: Mutex::default(),
+            segment_receiver: OnceLock::new(),
             send_times: Mutex::default(),
             environment: environment.clone(),
             membership: membership.clone(),
@@ -97,6 +101,9 @@ impl CheckBatcher {
                 self.send_times.lock().insert(owner.id, self.environment.get_monotonic_time() + interval)
             }
         };
+        if let (Ok(response), Some(receiver)) = (&response, self.segment_receiver.get()) {
+            receiver.accept_segments(response);
+        }
         let views: Vec<CheckResult> = match response.map(|response| response.views) {
             Ok(views) if views.len() == senders.len() => {
                 views.into_iter().map(|view| view.map(Arc::new)).collect()

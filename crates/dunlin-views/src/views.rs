@@ -55,6 +55,13 @@ const MAX_REPLACED_COUNT: usize = 100_000;
 pub type SegmentList = Arc<[Arc<SegmentEntry>]>;
 pub type AnnouncementHandler = Box<dyn Fn(IndexUuid, &Arc<SegmentEntry>) + Send + Sync>;
 
+/// Takes the small new segments that come with views.
+pub trait SegmentReceiver: Send + Sync {
+    /// Whether this node searches the new segments of `index` on `shard` itself.
+    fn is_replica(&self, index: &IndexMetadata, shard: ShardId) -> bool;
+    fn accept_segments(&self, response: &dunlin_protocol::ViewResponse);
+}
+
 /// An index whose catalog entry is older than a view says.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct StaleIndex {
@@ -208,7 +215,18 @@ fn estimate_entry_bytes(entry: &SegmentEntry) -> usize {
 fn create_index_request(
     (&(_, index, start_time), base): (&ViewKey, &Option<CachedView>),
 ) -> IndexViewRequest {
-    IndexViewRequest { index, start_time, known_version: base.as_ref().map(|base| base.version) }
+    IndexViewRequest {
+        index,
+        start_time,
+        known_version: base.as_ref().map(|base| base.version),
+        known_segment_number: None,
+    }
+}
+
+/// See [`IndexViewRequest::known_segment_number`].
+fn find_last_segment_number(view: &CachedView) -> u64 {
+    let ids = view.segments.iter().chain(&view.announced).map(|entry| entry.summary.id);
+    ids.filter(|id| id.epoch == view.version.epoch).map(|id| id.number).max().unwrap_or(0)
 }
 
 /// Renews the read lease on `shard` while its views are in demand. `signal` reports invalidations.
@@ -256,6 +274,10 @@ impl ViewCache {
             view_lease,
             replaced_segments: Mutex::default(),
         })
+    }
+
+    pub fn set_segment_receiver(&self, receiver: Box<dyn SegmentReceiver>) {
+        self.checker.batcher.segment_receiver.get_or_init(|| receiver);
     }
 
     pub fn register_handler(self: &Arc<Self>, server: &RpcServer) {
@@ -363,13 +385,24 @@ impl ViewCache {
             ViewRequirement::Available => CheckClass::AllowsStale,
             _ => CheckClass::MayRefresh,
         };
-        let check = ShardViewRequest {
+        let mut check = ShardViewRequest {
             shard,
             // Raising it to a sequence number that was already visible makes the checks of sessions equal.
             minimum_sequence: session_sequence.max(cached_sequence),
             requirement: request.requirement,
             indexes: keys.iter().zip(&bases).map(create_index_request).collect(),
         };
+        if let Some(receiver) = self.checker.batcher.segment_receiver.get() {
+            for ((check, base), &index) in check.indexes.iter_mut().zip(&bases).zip(indexes) {
+                let is_replica = |_: &_| receiver.is_replica(&request.indexes[index as usize], shard);
+                let Some(base) = base.as_ref().filter(is_replica) else { continue };
+                // The view of a longer range may be old, and its new segments may have come with that of the last hour.
+                let hour_key = (shard, check.index, quantize_start_time(wall_time, wall_time, check.index));
+                let hour_view = self.views.peek(&hour_key).filter(|view| view.version > base.version);
+                check.known_segment_number =
+                    Some(find_last_segment_number(hour_view.as_ref().unwrap_or(base)));
+            }
+        }
         let result = tokio::select! {
             biased;
             result = self.checker.check_shard(class, &check, timeout) => result,

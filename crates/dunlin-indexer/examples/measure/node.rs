@@ -68,7 +68,12 @@ pub fn create_view_request(
     start_time: Timestamp,
     known_version: Option<ViewVersion>,
 ) -> ViewRequest {
-    let indexes = vec![IndexViewRequest { index: IndexUuid(index), start_time, known_version }];
+    let indexes = vec![IndexViewRequest {
+        index: IndexUuid(index),
+        start_time,
+        known_version,
+        known_segment_number: None,
+    }];
     let (minimum_sequence, requirement) = (SequenceNumber(0), ViewRequirement::Recent);
     ViewRequest {
         shards: vec![ShardViewRequest { shard: get_shard(index), minimum_sequence, requirement, indexes }],

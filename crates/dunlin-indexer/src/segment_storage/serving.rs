@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{ChunkRange, MonotonicTime, SegmentId};
-use dunlin_protocol::ReadChunksRequest;
+use dunlin_core::{ChunkRange, MonotonicTime, Result, SegmentId};
+use dunlin_protocol::{ReadChunksRequest, SegmentListUpdate, ShardView, ViewRequest};
 use futures::future::join_all;
 
 use super::{SegmentStorage, rows};
@@ -20,6 +20,8 @@ const MAX_PENDING_BYTES: usize = 64 << 20;
 const OVERHEAD_BYTES: u64 = 8 << 10;
 /// Chunks at most this far apart share a disk read.
 const MAX_GAP_BYTES: u64 = 16 << 10;
+/// The segments that accompany one response's views. They are compressed in about a millisecond.
+const MAX_NEW_SEGMENT_BYTES: u64 = 256 << 10;
 /// The budget holds the bytes of this period.
 const BURST_PERIOD: Duration = Duration::from_millis(250);
 /// A request needs this multiple of its bytes in the budget, or half of a full one. Large requests therefore leave a
@@ -94,6 +96,40 @@ impl SegmentStorage {
             }
         };
         join_all(self.read_local_chunks(chunks).await.into_iter().zip(chunks).map(read_remaining_chunk)).await
+    }
+
+    /// Returns the small segments that `views` add to the caller's, as far as `request` asks for them and they are in memory.
+    pub(crate) fn collect_new_segments(
+        &self,
+        request: &ViewRequest,
+        views: &[Result<ShardView>],
+    ) -> Vec<(SegmentId, Bytes)> {
+        let (mut segments, mut byte_count) = (Vec::<(SegmentId, Bytes)>::new(), 0);
+        let shards =
+            request.shards.iter().zip(views).filter_map(|(check, view)| Some((check, view.as_ref().ok()?)));
+        for (check, view) in shards.flat_map(|(check, view)| check.indexes.iter().zip(&view.indexes)) {
+            let (Some(known_number), SegmentListUpdate::Delta { upserted, .. }) =
+                (check.known_segment_number, &view.segments)
+            else {
+                continue;
+            };
+            for summary in upserted.iter().map(|entry| &entry.summary) {
+                if summary.id.epoch == view.version.epoch
+                    && summary.id.number > known_number
+                    && summary.footer.offset == 0
+                    && byte_count + summary.byte_count <= MAX_NEW_SEGMENT_BYTES
+                    && segments.iter().all(|(id, _)| *id != summary.id)
+                    && let Some(bytes) = self.resident.get_chunk(summary.id, summary.footer)
+                {
+                    byte_count += summary.byte_count;
+                    segments.push((summary.id, bytes));
+                }
+            }
+        }
+        if byte_count > 0 {
+            self.serving_budget.lock().take_bytes(byte_count, false, self.environment.get_monotonic_time());
+        }
+        segments
     }
 
     /// Reads from memory or the disk cache. Each disk read takes a thread and a file descriptor, so neighbours share one.

@@ -157,6 +157,7 @@ async fn views_send_equal_kinds_once_and_unchanged_ones_never() {
     join_all(indexes.iter().map(|index| cluster.write_documents(index, &lines))).await;
     let mut request = create_view_request(&indexes[0], ViewRequirement::Acknowledged);
     let create_request = |index: &Arc<IndexMetadata>| IndexViewRequest {
+        known_segment_number: None,
         index: index.uuid,
         start_time: Timestamp::MAX,
         known_version: None,

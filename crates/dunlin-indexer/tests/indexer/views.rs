@@ -191,6 +191,27 @@ fn count_listed_rows(view: &IndexView) -> u32 {
 }
 
 #[tokio::test(start_paused = true)]
+async fn response_has_each_new_small_segment_once() {
+    let (cluster, index) = (Cluster::start(24, 1, IndexerConfig::default()).await, create_index(1, 1));
+    let mut request = create_view_request(&index, ViewRequirement::Acknowledged);
+    cluster.write_documents(&index, &create_lines(0..1)).await;
+    let view = cluster.get_view(&request).await;
+    let (mut version, mut number) = (view.indexes[0].version, get_full_list(&view)[0].summary.id.number);
+    for line_number in 1..6 {
+        cluster.write_documents(&index, &create_lines(line_number..line_number + 1)).await;
+        // Commits change the entries of the earlier segments.
+        cluster.sleep_seconds(7.0).await;
+        (request.indexes[0].known_version, request.indexes[0].known_segment_number) =
+            (Some(version), Some(number));
+        let response = cluster.call_node(0, &ViewRequest { shards: vec![request.clone()] }).await.unwrap();
+        let [(id, bytes)] = &response.segments.value[..] else { panic!("{response:?}") };
+        let chunk = dunlin_core::ChunkRange { offset: 0, length: bytes.len() as u32 };
+        assert!(id.number > number && dunlin_segment::verify_chunk(*id, chunk, bytes).is_ok());
+        (version, number) = (response.views[0].as_ref().unwrap().indexes[0].version, id.number);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn view_overtakes_a_queued_batch_of_builds() {
     let config = IndexerConfig { commit_interval: Duration::from_secs(600), ..IndexerConfig::default() };
     let (cluster, indexes) = (Cluster::start(22, 1, config).await, [create_index(1, 1), create_index(2, 1)]);

@@ -142,6 +142,7 @@ impl Benchmark {
             expected_count += self.history.count_rows(rank, index, days.clone());
             for &shard in &index.shards {
                 let indexes = vec![IndexViewRequest {
+                    known_segment_number: None,
                     index: index.uuid,
                     start_time: time_range.start,
                     known_version: None,

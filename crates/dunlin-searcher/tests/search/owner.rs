@@ -39,6 +39,7 @@ pub struct OwnerState {
     pub view_requests: Vec<ViewRequest>,
     pub full_view_count: usize,
     pub served_bytes: usize,
+    pub sends_new_segments: bool,
     pub row_request_count: usize,
     pub ignores_row_requests: bool,
     pub renewals: Vec<RenewLeaseRequest>,
@@ -91,7 +92,7 @@ impl OwnerState {
             let known_version = known_versions
                 .as_ref()
                 .map(|(epoch, numbers)| ViewVersion { epoch: *epoch, number: numbers[position] });
-            IndexViewRequest { index: *index, start_time, known_version }
+            IndexViewRequest { index: *index, start_time, known_version, known_segment_number: None }
         };
         let (indexes, requirement) =
             (indexes.iter().enumerate().map(create_request).collect(), ViewRequirement::Recent);
@@ -130,12 +131,26 @@ pub fn register_owner(environment: &Environment, server: &RpcServer, shared_stat
     server.register_handler(move |request: ViewRequest| {
         let mut state = state.lock();
         let views: Vec<_> = request.shards.iter().map(|shard| state.create_shard_view(shard)).collect();
+        let mut segments = Vec::new();
+        for (check, view) in request.shards.iter().zip(&views).filter(|_| state.sends_new_segments) {
+            for (check, view) in check.indexes.iter().zip(view.iter().flat_map(|view| &view.indexes)) {
+                let (SegmentListUpdate::Full(entries) | SegmentListUpdate::Delta { upserted: entries, .. }) =
+                    &view.segments
+                else {
+                    continue;
+                };
+                let ids = entries.iter().map(|entry| entry.summary.id);
+                let new_ids =
+                    ids.filter(|id| check.known_segment_number.is_some_and(|number| id.number > number));
+                segments.extend(new_ids.map(|id| (id, state.cached_segments[&id].clone())));
+            }
+        }
         state.view_requests.push(request);
         let request_interval = state.request_interval;
         let delay = (!state.view_delay.is_zero()).then(|| environment.sleep(state.view_delay));
         async move {
             futures::future::OptionFuture::from(delay).await;
-            Ok(dunlin_protocol::ViewResponse { views, request_interval })
+            Ok(dunlin_protocol::ViewResponse { views, request_interval, segments: segments.into() })
         }
     });
     let state = shared_state.clone();

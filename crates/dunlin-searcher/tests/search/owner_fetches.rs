@@ -85,3 +85,19 @@ async fn cold_replica_reads_from_homes_instead_of_the_store() {
     }
     assert_eq!(cluster.sum_statuses(|status| status.bytes_from_store), store_bytes);
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_small_segments_arrive_with_the_view() {
+    let (mut cluster, index) =
+        (TestCluster::start(1, SearcherConfig::default()).await, create_index(1, &[1]));
+    cluster.owner.lock().sends_new_segments = true;
+    cluster.add_segment(&index, 1, 10, Residence::Fresh).await;
+    cluster.assert_search(&[&index]).await;
+    let served_bytes = cluster.owner.lock().served_bytes;
+    for _ in 0..5 {
+        cluster.sleep_millis(4_000).await;
+        cluster.add_segment(&index, 1, 10, Residence::Fresh).await;
+        cluster.assert_search(&[&index]).await;
+    }
+    assert_eq!(cluster.owner.lock().served_bytes, served_bytes);
+}

@@ -99,6 +99,7 @@ impl Views {
                     index,
                     start_time: request.start_time,
                     known_version,
+                    known_segment_number: None,
                 }),
             )
         };

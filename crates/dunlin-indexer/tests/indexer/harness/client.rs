@@ -71,8 +71,12 @@ pub fn create_index(uuid: u64, shard: u16) -> Arc<IndexMetadata> {
 }
 
 pub fn create_view_request(index: &IndexMetadata, requirement: ViewRequirement) -> ShardViewRequest {
-    let indexes =
-        vec![IndexViewRequest { index: index.uuid, start_time: Timestamp::MIN, known_version: None }];
+    let indexes = vec![IndexViewRequest {
+        index: index.uuid,
+        start_time: Timestamp::MIN,
+        known_version: None,
+        known_segment_number: None,
+    }];
     ShardViewRequest { shard: index.shards[0], minimum_sequence: SequenceNumber(0), requirement, indexes }
 }
 
