@@ -28,8 +28,6 @@ const MAX_RECENT_BYTES: u64 = 12 << 20;
 const RECENT_PERIOD: i64 = 3_600 * SECOND;
 /// The recent refresh outputs of a growing run are merged when there are this many.
 const REFRESH_INPUT_COUNT: u64 = 16;
-/// Rewriting a smaller segment costs less than its visits by a few searches.
-const SET_MERGE_ROWS: u64 = 1_024;
 /// A recent merge output of this many rows is not merged again while its run grows.
 const FINAL_RECENT_ROWS: u64 = 32_768;
 /// The footers of a merge's inputs total at most this. A merge's memory follows its columns and their paths, and a
@@ -39,8 +37,6 @@ const MAX_FOOTER_BYTES: u64 = 3 << 19;
 pub(crate) struct MergeContext {
     pub retention_seconds: Option<u64>,
     pub is_searched: bool,
-    /// Searches of many indexes visit it. Their cost follows the number of segments, so it keeps few small ones.
-    pub is_in_searched_set: bool,
     pub max_bytes: u64,
     pub now: Timestamp,
 }
@@ -144,12 +140,8 @@ pub(crate) fn plan_merges<'a>(
             add_merges(group, 2, FLOOR_ROWS);
         } else {
             if arrival_class == ArrivalClass::Current {
-                let mut recent =
+                let recent =
                     group.split_off(group.partition_point(|(segment, _)| !context.is_recent(segment)));
-                let is_small = |(segment, _): &mut (&Segment, bool)| {
-                    context.is_in_searched_set && count_live_rows(segment) < SET_MERGE_ROWS
-                };
-                add_merges(recent.extract_if(.., is_small).collect(), 4, FLOOR_ROWS);
                 let (refreshed, mut merged): (Vec<_>, Vec<_>) =
                     recent.into_iter().partition(|(_, is_refresh_output)| *is_refresh_output);
                 merged.retain(|(segment, _)| count_live_rows(segment) < FINAL_RECENT_ROWS);
@@ -238,13 +230,7 @@ mod tests {
         }
 
         fn run_merges(&mut self, is_searched: bool, now: Timestamp) {
-            let context = MergeContext {
-                retention_seconds: None,
-                is_searched,
-                is_in_searched_set: false,
-                max_bytes: 128 << 20,
-                now,
-            };
+            let context = MergeContext { retention_seconds: None, is_searched, max_bytes: 128 << 20, now };
             loop {
                 let segments = self
                     .segments
@@ -275,6 +261,7 @@ mod tests {
             (88, 1, true, 3.0, 35),
             (88, 10, true, 2.0, 25),
             (9, 10, true, 2.0, 25),
+            (5, 1, true, 3.0, 35),
             (88, 10, false, 2.0, 25),
         ] {
             let (mut simulation, mut segment_counts, mut line_count) = (Simulation::default(), Vec::new(), 0);
@@ -327,13 +314,7 @@ mod tests {
             Arc::make_mut(&mut segment.entry).summary.footer = footer;
         }
         let now = 3 * 86_400 * SECOND;
-        let context = MergeContext {
-            retention_seconds: None,
-            is_searched: false,
-            is_in_searched_set: false,
-            max_bytes: 128 << 20,
-            now,
-        };
+        let context = MergeContext { retention_seconds: None, is_searched: false, max_bytes: 128 << 20, now };
         let merges = plan_merges(simulation.segments.iter().map(|segment| (segment, true)), &context);
         assert_eq!(merges.iter().map(Vec::len).collect::<Vec<_>>(), [3; 10]);
     }

@@ -145,12 +145,11 @@ impl Merger<'_> {
         let state = &mut *self.shard.state.lock();
         let uuid = state.merge_candidates.take_next()?;
         let Some(index) = state.indexes.get_mut(&uuid) else { return Some(Vec::new()) };
-        let (is_searched, is_in_searched_set) = (self.shard.views.lock().lists.get(&uuid))
-            .map_or((false, false), |list| (list.is_being_searched(), list.is_in_searched_set()));
+        let is_searched =
+            self.shard.views.lock().lists.get(&uuid).is_some_and(|list| list.is_being_searched());
         let context = MergeContext {
             retention_seconds: index.settings.retention_seconds,
             is_searched,
-            is_in_searched_set,
             max_bytes: self.shard.node.config.max_merge_bytes,
             now: self.shard.node.clock.get_arrival_time(),
         };

@@ -90,10 +90,6 @@ impl SegmentList {
         self.searches.is_some()
     }
 
-    pub(crate) fn is_in_searched_set(&self) -> bool {
-        self.searches.as_ref().is_some_and(|searches| searches.set_check_time.is_some())
-    }
-
     pub(crate) fn is_busy(&self, now: MonotonicTime) -> bool {
         self.searches.as_ref().is_some_and(|searches| {
             searches.lease_time.is_some_and(|time| now - time <= LEASED_PERIOD)
