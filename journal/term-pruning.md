@@ -56,6 +56,8 @@ The CPU times leave out the transport. Two changes have no figure. The root's ow
 No step repeated a pass, but the surge's keys keep their ranks over time. Real ones do not, and then a search costs two pruned passes.
 On 1.5 M lines of the reference corpus, 53 fixed searches took 697 ms against 927. Its messages are nearly all unique, so their responses only halved. On 30,000 lines in 70 segments they took 259 against 252.
 
+`compare --drill-down` on 1 M lines and one core, with that day's other changes, was 0.95 to 1.74 times 0.5.0 per kind, with overlapping rounds for all aggregations. Its hour is old, so nothing is omitted there.
+
 ## What failed
 
 | Attempt | Result |
@@ -64,6 +66,7 @@ On 1.5 M lines of the reference corpus, 53 fixed searches took 697 ms against 92
 | Leaving a segment's two runs unmerged; folding later runs into the first sooner; copying terms as padded blocks; prefetching dictionaries | Within the noise together. The first enlarged cached results by a third. |
 | The permutation kernel with an iterator adapter in its loop | A closure has the function's target features and the adapter does not, so each table cost a call. Steps with a word took a third longer. |
 | That kernel for 32,768 codes | 0.60 ns per row, against the gather's 0.46 |
+| Omissions only from results with one type of key | One odd value made a whole response complete, and the differential test seldom reached an omission. |
 
 ## What remains
 

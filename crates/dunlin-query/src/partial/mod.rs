@@ -361,16 +361,6 @@ impl PartialAggregation {
         })
     }
 
-    /// Where [`Self::select_counted_buckets`] applies: one bucket for each of `keys` that has rows, in no order.
-    fn find_counted_buckets(&self, keys: &[BucketKey]) -> Vec<PartialBucket> {
-        match self {
-            _ if keys.is_empty() => Vec::new(),
-            Self::TermCounts(counts) => counts.find_buckets(keys),
-            Self::IntegerCounts(counts) => counts.find_buckets(keys),
-            _ => Vec::new(),
-        }
-    }
-
     pub fn list_buckets(&self) -> Cow<'_, [PartialBucket]> {
         let create_bucket = |&(start, doc_count): &(i64, u64)| PartialBucket {
             key: BucketKey::Value(Value::Integer(start)),

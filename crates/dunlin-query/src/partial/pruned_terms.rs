@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     PartialAggregation, PartialBucket, PartialResult, TermOrder, WORK_PER_BUCKET, get_list_heap_size,
-    merge_lists,
+    merge_lists, select_terms,
 };
 use crate::{
     Aggregation, AggregationKind, BucketKey, SearchRequest, SortOrder, TermPruning, TermsAggregation, Value,
@@ -58,6 +58,8 @@ impl TermsAggregation {
     fn is_prunable(&self) -> bool {
         (1..=MAX_PRUNED_SIZE).contains(&self.size)
             && self.max_doc_count.is_none()
+            && self.extra_sources.is_empty()
+            && self.selected_hashes.is_none()
             && self.find_term_order().is_some_and(|order| order.0 == Some(SortOrder::Descending))
     }
 }
@@ -65,7 +67,11 @@ impl TermsAggregation {
 impl Aggregation {
     fn find_prunable_terms(&self) -> Option<&TermsAggregation> {
         let AggregationKind::Terms(terms) = &self.kind else { return None };
-        (terms.pruning != TermPruning::Disabled && terms.is_prunable()).then_some(terms)
+        // Any other child is collected only for the selected keys, if there are many.
+        let has_only_statistics =
+            self.children.iter().all(|child| matches!(child.kind, AggregationKind::Metric { .. }));
+        (terms.pruning != TermPruning::Disabled && terms.is_prunable() && has_only_statistics)
+            .then_some(terms)
     }
 
     /// For a top-level aggregation.
@@ -162,6 +168,38 @@ impl GroupPruning {
     }
 }
 
+impl PartialAggregation {
+    /// See [`select_terms`]. `None` unless this is a result of `terms` that has rows.
+    fn select_frequent_buckets(
+        &self,
+        size: usize,
+        min_count: u64,
+    ) -> Result<Option<(Vec<PartialBucket>, u64)>> {
+        let Self::Buckets(buckets) = self else {
+            return self.select_counted_buckets(size, min_count, BY_DESCENDING_COUNT);
+        };
+        check_step(buckets.len())?;
+        let counts = buckets.iter().map(|bucket| bucket.doc_count).enumerate();
+        let (selected, other_count) = select_terms(counts, size, min_count, BY_DESCENDING_COUNT, usize::cmp);
+        Ok(Some((selected.into_iter().map(|(index, _)| buckets[index].clone()).collect(), other_count)))
+    }
+
+    /// For a result of `terms`: one bucket for each of the distinct `keys` that has rows, in no order.
+    fn find_buckets(&self, keys: &[BucketKey]) -> Vec<PartialBucket> {
+        match self {
+            _ if keys.is_empty() => Vec::new(),
+            Self::TermCounts(counts) => counts.find_buckets(keys),
+            Self::IntegerCounts(counts) => counts.find_buckets(keys),
+            Self::Buckets(buckets) => {
+                let indexes =
+                    keys.iter().flat_map(|key| buckets.binary_search_by(|bucket| bucket.key.cmp(key)));
+                indexes.map(|index| buckets[index].clone()).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
 impl PrunedTerms {
     /// The frequent keys of `partial`, and each of `required_keys`. `None` if no keys stand out.
     fn from_frequent_keys(
@@ -171,7 +209,7 @@ impl PrunedTerms {
     ) -> Result<Option<Self>> {
         let size = terms.size as usize;
         let sample_length = 2 * size + 16;
-        let Some((sample, _)) = partial.select_counted_buckets(sample_length, 1, BY_DESCENDING_COUNT)? else {
+        let Some((sample, _)) = partial.select_frequent_buckets(sample_length, 1)? else {
             return Ok(None);
         };
         let mut counts = Vec::from_iter(sample.iter().map(|bucket| bucket.doc_count));
@@ -187,7 +225,7 @@ impl PrunedTerms {
             return Ok(None);
         }
         let limit = terms.get_listed_key_limit();
-        let frequent = partial.select_counted_buckets(limit, error_bound + 1, BY_DESCENDING_COUNT)?;
+        let frequent = partial.select_frequent_buckets(limit, error_bound + 1)?;
         let Some((mut buckets, mut omitted_count)) =
             frequent.filter(|(buckets, omitted_count)| buckets.len() < limit && *omitted_count > 0)
         else {
@@ -197,7 +235,9 @@ impl PrunedTerms {
         let keys = required_keys.iter().filter(|key| matches!(key, Value::String(_) | Value::Integer(_)));
         let mut rare_keys = Vec::from_iter(keys.map(|&key| BucketKey::Value(key.clone())));
         rare_keys.retain(|key| buckets.binary_search_by(|bucket| bucket.key.cmp(key)).is_err());
-        let rare_buckets = partial.find_counted_buckets(&rare_keys);
+        rare_keys.sort();
+        rare_keys.dedup();
+        let rare_buckets = partial.find_buckets(&rare_keys);
         omitted_count =
             omitted_count.saturating_sub(rare_buckets.iter().map(|bucket| bucket.doc_count).sum());
         buckets.extend(rare_buckets);

@@ -99,7 +99,7 @@ fn pruned_responses_give_exact_results() {
             Vec::from_iter((0..random.usize(2..14)).map(|_| 1 + (random.usize(..3_000) >> random.u8(..3))));
         let (generate_key, bit_count) = (KEY_GENERATORS[random.usize(..4)], f64::from(random.u8(6..18)));
         // How far the frequent keys differ between segments, and the segment with keys of other types.
-        let (shift, odd_segment) = ([0, 0, 1, 7, 1_000][random.usize(..5)], random.u64(..30));
+        let (shift, odd_segment) = ([0, 0, 1, 7, 1_000][random.usize(..5)], random.u64(..15));
         let segments = build_segments(&row_counts, |number| {
             let mut draw_key = || generate_key((random.f64() * bit_count).exp2() as u64 + shift * number);
             let keys = [draw_key(), draw_key()];

@@ -273,10 +273,11 @@ impl<'a> Generator<'a> {
             return Request { path: format!("/{}/_search", self.target), reference_body: body.clone(), body };
         }
         // Leaves omit the rare keys of recent rows.
-        if self.draw_percent(4) {
+        if matches!(self.target, "hot" | "typed") && self.draw_percent(12) {
             let range = json!({"range": {"@timestamp": {"gte": self.corpus.end_time - 30 * MINUTE}}});
-            let field = if self.random.bool() { "user".to_owned() } else { self.choose_keyword_name("host") };
-            let terms = json!({"terms": {"field": field, "size": self.choose(&[1, 2, 5])}});
+            let field =
+                if self.draw_percent(30) { "user".to_owned() } else { self.choose_keyword_name("host") };
+            let terms = json!({"terms": {"field": field, "size": self.choose(&[1, 1, 2, 5])}});
             let body = json!({"query": range, "size": 0, "aggs": {"first": terms}});
             return Request { path: format!("/{}/_search", self.target), reference_body: body.clone(), body };
         }
