@@ -23,6 +23,11 @@ const SEGMENT_OVERHEAD_BYTES: usize = 1_024;
 /// The working set forgets a chunk that no search reads for 5 minutes, and a new replica would then not load it. So
 /// the chunks of an indexed segment are renewed at this interval.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
+/// A fuller cache halves all counts of scans in each interval. An index is then built only at about 0.4 scans a second,
+/// below which it saves less than the chunks that it displaces.
+const DECAY_PERCENT: u64 = 10;
+/// A fuller cache also removes the indexes whose count has fallen below one scan.
+const RARE_EVICTION_PERCENT: u64 = 15;
 /// A fuller cache builds no index of a secondary entry. See [`State::is_secondary`].
 const MAX_SECONDARY_PERCENT: u64 = 50;
 /// A fuller cache removes the secondary entries.
@@ -43,6 +48,7 @@ struct IndexedSegment {
     run: Option<Run>,
     /// The newest timestamp of its rows.
     end_time: Timestamp,
+    row_count: u64,
     /// The first one to search the segment. It is charged for all of its indexes.
     tenant: u64,
     /// `State::interval_number` at the last search.
@@ -258,7 +264,15 @@ impl ColumnIndexCache {
             return Some(handle);
         }
         let (last_interval_number, indexes) = Default::default();
-        let segment = IndexedSegment { id, run: None, end_time, tenant, last_interval_number, indexes };
+        let segment = IndexedSegment {
+            id,
+            run: None,
+            end_time,
+            row_count: row_count.into(),
+            tenant,
+            last_interval_number,
+            indexes,
+        };
         if state.exceeds_percent(MAX_SECONDARY_PERCENT) && state.is_secondary(&segment) {
             return None;
         }
@@ -301,6 +315,7 @@ impl ColumnIndexCache {
         let segment = IndexedSegment {
             id,
             end_time: run.time_range.end,
+            row_count: run.members.iter().map(|member| u64::from(member.row_count)).sum(),
             run: Some(run),
             tenant,
             last_interval_number,
@@ -342,15 +357,41 @@ impl ColumnIndexCache {
         }
     }
 
+    fn halve_scan_counts(&self) {
+        let (segments, evicts) = match &*self.state.read() {
+            state if !state.exceeds_percent(DECAY_PERCENT) => return,
+            state => (
+                Vec::from_iter(state.segments.values().cloned()),
+                state.exceeds_percent(RARE_EVICTION_PERCENT),
+            ),
+        };
+        // A search locks `state` while it holds the lock of a segment's indexes.
+        for segment in segments {
+            if let byte_count @ 1.. =
+                segment.indexes.halve_scan_counts(if evicts { segment.row_count } else { 0 })
+            {
+                self.state.write().release_bytes(&segment, byte_count);
+            }
+            if let Some(run) = &segment.run {
+                let scan_count = run.scan_count.load(Ordering::Relaxed) / 2;
+                run.scan_count.store(scan_count, Ordering::Relaxed);
+                if evicts && scan_count == 0 && matches!(run.layout.get(), Some(Some(_))) {
+                    self.state.write().remove_segment(segment.id);
+                }
+            }
+        }
+    }
+
     /// Evicts if memory is short. Once per `RENEWAL_INTERVAL`, removes the idle segments and returns those that were
     /// searched in the interval.
     pub(crate) fn expire_segments(&self, now: MonotonicTime, wall_time: Timestamp) -> Vec<SegmentId> {
         self.state.write().recent_start = wall_time.saturating_sub(RECENT_SPAN);
         self.evict_lower_ranks();
-        let state = &mut *self.state.write();
-        if now - state.interval_start_time < RENEWAL_INTERVAL {
+        if now - self.state.read().interval_start_time < RENEWAL_INTERVAL {
             return Vec::new();
         }
+        self.halve_scan_counts();
+        let state = &mut *self.state.write();
         let (mut searched_ids, mut idle_ids) = (Vec::new(), Vec::new());
         for segment in state.segments.values() {
             match (state.interval_number - segment.last_interval_number.load(Ordering::Relaxed)) as u32 {

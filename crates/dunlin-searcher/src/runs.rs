@@ -26,7 +26,7 @@ pub(crate) struct Run {
     pub time_range: TimeRange,
     /// Holds `None` if the members allow no layout.
     pub layout: OnceLock<Option<RunLayout>>,
-    /// The searches that lacked the layout.
+    /// The searches that used or lacked the layout.
     pub scan_count: AtomicU32,
     /// Whether a build is queued or in progress.
     pub is_building: AtomicBool,

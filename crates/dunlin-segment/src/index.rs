@@ -89,45 +89,71 @@ impl IndexKey {
 
 type SharedIndex = Arc<dyn std::any::Any + Send + Sync>;
 
-enum Slot {
-    Counting {
-        scanned_row_count: u64,
-    },
+enum SlotState {
+    Absent,
     /// The build is in progress, or the column does not allow this index.
     Unavailable,
-    Built(SharedIndex),
+    Built {
+        index: SharedIndex,
+        byte_count: usize,
+    },
 }
 
-/// The indexes of one segment, and the scans that each absent one would have saved.
+struct Slot {
+    key: IndexKey,
+    /// The rows that searches have scanned in place of the index, or would have without it.
+    scanned_row_count: u64,
+    state: SlotState,
+}
+
+/// The indexes of one segment, and the scans that each saves or would save.
 #[derive(Default)]
-pub struct SegmentIndexes(Mutex<(Vec<IndexKey>, Vec<Slot>)>);
+pub struct SegmentIndexes(Mutex<Vec<Slot>>);
 
 impl SegmentIndexes {
-    fn lock_slots(&self) -> MutexGuard<'_, (Vec<IndexKey>, Vec<Slot>)> {
+    fn lock_slots(&self) -> MutexGuard<'_, Vec<Slot>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Whether the index of the values of `column` is being built, or has proved to be too large.
     pub fn refuses_values(&self, column: ColumnId) -> bool {
-        let (keys, slots) = &*self.lock_slots();
-        keys.iter()
-            .zip(slots)
-            .any(|entry| matches!(entry, (IndexKey::Values(id), Slot::Unavailable) if *id == column))
+        let is_refusal = |slot: &Slot| matches!(slot.state, SlotState::Unavailable);
+        self.lock_slots().iter().any(|slot| slot.key == IndexKey::Values(column) && is_refusal(slot))
     }
 
     /// Whether `column` has an index, which proves that no row has several values in it.
     pub fn has_single_values(&self, column: ColumnId) -> bool {
-        let (keys, slots) = &*self.lock_slots();
-        keys.iter().zip(slots).any(|entry| {
-            matches!(entry, (IndexKey::Codes(id) | IndexKey::Values(id) | IndexKey::HashedPostings(id), Slot::Built(_)) if *id == column)
-        })
+        let keys = [IndexKey::Codes(column), IndexKey::Values(column), IndexKey::HashedPostings(column)];
+        self.lock_slots()
+            .iter()
+            .any(|slot| keys.contains(&slot.key) && matches!(slot.state, SlotState::Built { .. }))
+    }
+
+    /// Halves the scanned rows of each index, and removes those that are left with under `min_row_count`. Returns the bytes
+    /// that those had reserved. The caller releases them.
+    pub fn halve_scan_counts(&self, min_row_count: u64) -> usize {
+        let halve_count = |slot: &mut Slot| {
+            slot.scanned_row_count /= 2;
+            match slot.state {
+                // Letter pairs are too small to be worth another build.
+                SlotState::Built { byte_count, .. }
+                    if slot.scanned_row_count < min_row_count && slot.key != IndexKey::LetterPairs =>
+                {
+                    slot.state = SlotState::Absent;
+                    byte_count
+                }
+                _ => 0,
+            }
+        };
+        self.lock_slots().iter_mut().map(halve_count).sum()
     }
 
     /// As [`IndexReader::find_letter_pairs`], but counts no scan.
     pub fn get_letter_pairs(&self) -> Option<Arc<LetterPairs>> {
-        let (keys, slots) = &*self.lock_slots();
-        let position = keys.iter().position(|key| *key == IndexKey::LetterPairs)?;
-        if let Slot::Built(index) = &slots[position] { index.clone().downcast().ok() } else { None }
+        match &self.lock_slots().iter().find(|slot| slot.key == IndexKey::LetterPairs)?.state {
+            SlotState::Built { index, .. } => index.clone().downcast().ok(),
+            _ => None,
+        }
     }
 }
 
@@ -206,14 +232,14 @@ impl IndexReader<'_> {
         self.source.get_row_count()
     }
 
-    /// The scanned rows at which `key` is built: between one scan and twice its cost, by a hash of the segment's id.
+    /// The scanned rows at which `key` is built: between once and twice its cost, by a hash of the segment's id.
     /// With one threshold, a single search would build the indexes of all its segments. No search waits for those of a run.
     fn compute_build_threshold(&self, key: IndexKey) -> u64 {
-        let row_count = u64::from(self.get_row_count());
-        let IndexSource::Segment(segment, _) = self.source else { return row_count * key.get_build_cost() };
+        let cost = u64::from(self.get_row_count()) * key.get_build_cost();
+        let IndexSource::Segment(segment, _) = self.source else { return cost };
         let id = segment.get_summary().id;
         let fraction = (id.number ^ u64::from(id.shard.0) << 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
-        row_count + 1 + row_count * 2 * (key.get_build_cost() - 1) * fraction / 256
+        cost + cost * fraction / 256
     }
 
     /// Returns `None`, and counts a scan, if the index is absent and not yet worth its cost. `build` returns
@@ -225,32 +251,33 @@ impl IndexReader<'_> {
     ) -> Result<Option<Arc<Index>>> {
         let IndexAccess { indexes, budget, builds_eagerly } = self.access;
         let position = {
-            let (keys, slots) = &mut *indexes.lock_slots();
-            let position = keys.iter().position(|other| *other == key).unwrap_or(keys.len());
+            let slots = &mut *indexes.lock_slots();
+            let position = slots.iter().position(|slot| slot.key == key).unwrap_or(slots.len());
             if position == MAX_SLOT_COUNT {
                 return Ok(None);
-            } else if position == keys.len() {
-                keys.push(key);
-                slots.push(Slot::Counting { scanned_row_count: 0 });
+            } else if position == slots.len() {
+                slots.push(Slot { key, scanned_row_count: 0, state: SlotState::Absent });
             }
-            match &mut slots[position] {
-                Slot::Built(index) => {
+            let slot = &mut slots[position];
+            slot.scanned_row_count += self.rows.len() as u64;
+            match &slot.state {
+                SlotState::Built { index, .. } => {
                     key.get_shortcut().record_use();
                     return Ok(index.clone().downcast().ok());
                 }
-                Slot::Unavailable => return Ok(None),
-                Slot::Counting { scanned_row_count } => {
-                    *scanned_row_count += self.rows.len() as u64;
-                    let is_due = builds_eagerly || *scanned_row_count >= self.compute_build_threshold(key);
+                SlotState::Unavailable => return Ok(None),
+                SlotState::Absent => {
+                    let is_due =
+                        builds_eagerly || slot.scanned_row_count >= self.compute_build_threshold(key);
                     if !is_due || !budget.request_build(key.get_purpose()) {
                         return Ok(None);
                     }
                 }
             }
-            slots[position] = Slot::Unavailable;
+            slot.state = SlotState::Unavailable;
             position
         };
-        let (mut slot, mut result) = (Slot::Counting { scanned_row_count: 0 }, Ok(None));
+        let (mut state, mut result) = (SlotState::Absent, Ok(None));
         let mut reserved_bytes = RESERVED_BYTES_PER_ROW * self.get_row_count() as usize;
         if budget.reserve_bytes(reserved_bytes) {
             match build() {
@@ -259,22 +286,22 @@ impl IndexReader<'_> {
                     if byte_count <= reserved_bytes || budget.reserve_bytes(byte_count - reserved_bytes) {
                         reserved_bytes = reserved_bytes.saturating_sub(byte_count);
                         let index = Arc::new(index);
-                        (slot, result) = (Slot::Built(index.clone()), Ok(Some(index)));
+                        (state, result) =
+                            (SlotState::Built { index: index.clone(), byte_count }, Ok(Some(index)));
                     }
                 }
-                Ok(None) => slot = Slot::Unavailable,
+                Ok(None) => state = SlotState::Unavailable,
                 Err(ReadError::NeedChunks(_)) => {}
-                Err(ReadError::Failed(error)) => {
-                    // A preempted search starts again on the CPU pool, where the build can finish.
-                    if error.kind == ErrorKind::Preempted {
-                        slot = Slot::Counting { scanned_row_count: self.compute_build_threshold(key) };
-                    }
-                    result = Err(error);
-                }
+                Err(ReadError::Failed(error)) => result = Err(error),
             }
             budget.release_bytes(reserved_bytes);
         }
-        indexes.lock_slots().1[position] = slot;
+        let slot = &mut indexes.lock_slots()[position];
+        // A preempted search starts again on the CPU pool, where the build can finish. Other failures are not repeated soon.
+        if !result.as_ref().map_or_else(|error| error.kind == ErrorKind::Preempted, Option::is_some) {
+            slot.scanned_row_count = 0;
+        }
+        slot.state = state;
         result
     }
 

@@ -319,6 +319,11 @@ impl SearchPlan {
                 .record_use_if(is_lookup && (1..groups.len()).contains(&groups.count_ones()));
             candidate_groups = is_lookup.then_some(groups);
             pruner.missing.into_result()?;
+            if self.term_lists.is_empty()
+                && candidate_groups.as_ref().is_some_and(|groups| !groups.has_ones())
+            {
+                return Ok(());
+            }
         }
         let prefetches_hits = !reader.context.read_strategy.is_fetched_elsewhere
             && candidate_groups

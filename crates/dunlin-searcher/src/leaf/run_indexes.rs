@@ -11,7 +11,7 @@ use crate::column_indexes::{BuildMode, IndexedRun};
 use crate::reading::SegmentReads;
 
 /// The layout is built after this many searches of the run.
-const MIN_LAYOUT_SCAN_COUNT: u32 = 2;
+const MIN_LAYOUT_SCAN_COUNT: u32 = 6;
 
 /// One search's use of the indexes of a run.
 pub(super) struct RunSearch {
@@ -48,11 +48,11 @@ impl RunSearch {
     pub(super) fn search_indexes(&self, reads: &SegmentReads, build_mode: BuildMode) -> Result<RunOutcome> {
         let (run, handle) =
             (self.indexed.get_run(), reads.column_indexes.open_run(&self.indexed, build_mode));
+        let scan_count = run.scan_count.fetch_add(1, Ordering::Relaxed);
         let layout = match run.layout.get() {
             Some(Some(layout)) => layout,
             Some(None) => return Ok(RunOutcome::default()),
             None => {
-                let scan_count = run.scan_count.fetch_add(1, Ordering::Relaxed);
                 let is_build_due = (scan_count >= MIN_LAYOUT_SCAN_COUNT
                     || handle.get_access().builds_eagerly)
                     && handle.may_build();
@@ -76,7 +76,7 @@ impl RunSearch {
     pub(super) fn build_indexes(&self, reads: &SegmentReads) -> Result<()> {
         let run = self.indexed.get_run();
         if run.layout.get().is_none() {
-            run.scan_count.store(0, Ordering::Relaxed);
+            let scan_count = run.scan_count.swap(0, Ordering::Relaxed);
             let handle = reads.column_indexes.open_run(&self.indexed, BuildMode::Immediate);
             // A layout that leaves no room for an index would be useless.
             let min_free_bytes =
@@ -90,6 +90,7 @@ impl RunSearch {
             if !handle.reserve_bytes(layout.as_ref().map_or(0, RunLayout::get_memory_size)) {
                 return Ok(());
             }
+            run.scan_count.fetch_add(scan_count, Ordering::Relaxed);
             run.layout.get_or_init(|| layout);
             run.members.iter().for_each(|member| reads.column_indexes.remove_indexes(member.id));
         }

@@ -387,6 +387,32 @@ async fn runs_name_the_members_that_have_hits_or_rows_to_aggregate() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_often_searched_columns_keep_indexes_in_more_than_a_small_share_of_the_cache() {
+    for (run_cache_bytes, is_ample) in [(1 << 30, true), (2 << 20, false)] {
+        let mut fixture = Fixture::start(1, SearcherConfig { run_cache_bytes, ..Default::default() }).await;
+        fixture.add_regular_segments(240).await;
+        let mut run_counts = Vec::new();
+        for interval_millis in [10_000, 100, 60_000] {
+            let mut run_count = 0;
+            for bound in 0..30 {
+                let query = create_range(
+                    "duration",
+                    [None, Some(Literal::from_text((interval_millis / 100 + bound).to_string()))],
+                );
+                run_count = fixture.count_search_steps(query, 1).await[1];
+                fixture.clusters[0].sleep_millis(interval_millis).await;
+            }
+            run_counts.push(run_count);
+        }
+        assert_eq!(run_counts[1], 20);
+        assert!(
+            if is_ample { run_counts == [20; 3] } else { run_counts[0].max(run_counts[2]) < 10 },
+            "{run_counts:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn searcher_without_result_cache_keeps_no_cell() {
     let mut fixture = Fixture::start(1, SearcherConfig { result_cache_bytes: 0, ..Default::default() }).await;
     fixture.add_regular_segments(24).await;
