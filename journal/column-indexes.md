@@ -5,7 +5,9 @@
 A search that nobody has run before opened every row group in its range and scanned it. The mix cost 50 ms of CPU at 144 M rows, in proportion to the rows ([baseline](scale-baseline.md)).
 Most of that was the newest lines with a filter, a date histogram and an exact total. Only the newest segments supply hits, so the others need only counts by row range.
 
-## Design
+## The first design
+
+[Bitmaps](#bitmaps-in-place-of-projections) have replaced its codes, postings and projections for conditions.
 
 A searcher builds indexes that span a segment (`dunlin-segment/src/index`). They depend only on its bytes. Conversions and deletes apply at search time, so nothing invalidates them.
 
@@ -58,3 +60,45 @@ should still grow with the number of segments. [Runs](runs.md) divide that.
 
 - An empty term became two adjacent token separators, which matched between dictionary entries. The seeded comparison with the oracle found it.
 - A preempted build reset its counter, so one of over 20 ms would never have reached the CPU pool.
+
+## Bitmaps in place of projections
+
+Searches of the default data filter on 12 columns. Their codes alone take about 22 bytes per row, postings another 22, and projections need an index for each of about 120 pairs.
+So the cache was always full, and most conditions scanned or gathered codes ([cost-gates.md](cost-gates.md)). These options were calculated for that mix, and only the last was built:
+
+| Option | Bytes per row | Bytes read per row and search |
+|---|--:|--:|
+| Codes only | 22 | 3 to 4 |
+| Bit-sliced codes. A word is a set of many codes, which they answer badly. | 14 | 2.4 |
+| Bitmaps and lists by code, without codes | 21 | 0.3 |
+
+- A code with over a 32nd of the rows has a bitmap. The others have lists of 16-bit rows, by block of 65,472 rows and then by code, so a range of codes is one slice of a block.
+- A column of numbers also has a cumulative bitmap for each eighth of its rows. A bound is the nearest of those, corrected by a list of a 32nd of the rows on average.
+- A condition is the exclusive or of its bitmaps and lists, or of its complement's. A conjunction is evaluated block by block in the first-level cache.
+- Hashed postings of integers whose range fits their 21 to 27 stored bits compare no stored value. Before, one user in seven was too frequent for them, and the whole run was scanned.
+- A run has letter pairs too, so it answers a word in any field.
+- Only aggregations still get a code for each row.
+
+The figures include [the rows that a run gives its members](runs.md#matching-rows). One searcher on one core, with 1,500 MB of cache and 16 M rows in the hour, took the mix and the drill-down steps of
+`scale last-hour` at 63 searches/s, one at a time. Multi-day searches were cut to the hour. A new searcher started on the same data for each figure, alternately, and seconds 40 to 70 count. The machine had a load of 60 to 100, and the builds no link-time optimization.
+
+| CPU ms per search | Before | After |
+|---|--:|--:|
+| Newest lines, 60 minutes | 13.6, 13.9, 14.5 | 7.2, 7.3, 8.6 |
+| Newest lines, 5 minutes | 3.7, 3.6, 4.4 | 3.1, 3.2, 3.4 |
+| Their difference, ns per row | 0.67, 0.70, 0.69 | 0.28, 0.28, 0.35 |
+| Drill-down steps: mean; median | 24.6, 27.2, 25.1; 8.0, 8.6, 10.9 | 17.5, 19.2, 19.5; 3.9, 3.9, 4.7 |
+| All searches | 6.5, 6.6, 7.1 | 4.7, 4.9, 5.4 |
+| Indexes, MB; the limit is 500 | 475, 465 | 425, 434 |
+
+The third pair was not adjacent, and covers other seconds. Alerts, panels and look-ups did not change.
+
+The estimate of 0.04 ns per row was wrong. A run's conditions take about 0.13 on this machine, where most of that is waiting for memory, and dictionaries, bucket bounds and builds take the rest.
+
+## Only often searched columns
+
+Scans were counted without end, so every replica eventually indexed every column: 112 GB at `tenth`, beside an hour of 63 GB that did not fit. By calculation, the services from rank 6 on have 70% of the rows,
+and their indexes save 0.15 of 150 cores. An index of 2 bytes per row saves about 0.4 ns per row and scan. With 2.7 GB for each core, it is worth its memory from about two scans a second.
+
+Above a tenth of its capacity, the index cache now halves all counts every 10 s, so a build needs about 0.4 scans a second. Above 15%, it removes an index at a tenth of a scan a second, and a run's layout likewise.
+Below those shares a single user's searches still get indexes. A segment's threshold now starts at the assumed cost of the build, and not at one scan.

@@ -9,12 +9,11 @@ A shard's last hour has about 260 segments. Each spans 75 s, because it also hol
 
 A run is up to 12 segments of one index, shard and unit, each of at least 4 MiB or 32,768 rows and at most 5 minutes. Its rows are numbered together by millisecond, so a time range or a bucket is one range of rows.
 
-- A run has the same indexes as a segment. They give a total and one date histogram, and `common AND NOT rare` is a count less a short list. Hits come from the segments.
+- A run has the same indexes as a segment. They give a total and one date histogram. Hits and other aggregations come from the segments.
 - They are built on the background pool, after 8 searches of a column (4 for words). Until then the members are scanned, and build no index of their own.
 - A cell is one plan's result without hits for a whole run, of any aggregation. It comes from the run's indexes, or from merging the members' cached results.
   Only the tenant with the most bytes loses a cell. `--result-cache-mb=0` turns cells off.
-- Postings and projections omit a value that has over a third of the rows. A sole condition with that value is counted as the complement of the others.
-- A filling cache drops the indexes of old rows and of members, then projections, then those of the oldest runs ([cost-gates.md](cost-gates.md)).
+- A filling cache drops the indexes of old rows and of members, then those of the oldest runs ([cost-gates.md](cost-gates.md)).
 
 The seeded test in `crates/dunlin-searcher/tests/search/runs.rs` failed when each of these rules was removed alone:
 
@@ -65,6 +64,15 @@ So four times the rows still cost over three times as much. No larger size was r
 | About 30 segments are in no run: fresh ones, late ones, and the newest large ones. | A count over 5 minutes costs 1.8 ms, and one over 60 minutes 2.9 ms. |
 | A panel's refresh executes 27 segments: new ones, merged ones, and those that its start cuts. | A panel costs as much over 5 minutes as over 60. |
 | Hits are collected on every shard. | |
+
+## Matching rows
+
+A run used to give only counts. Its members evaluated the query again for their hits, so a rare value made all of them scan, and for any other aggregation they needed indexes of their own.
+
+A run now hands each member its matching rows, and a member without any gets no job. If hits are ordered by time, the rows end with the millisecond of the run's last hit. That time narrows the member's job,
+and thereby its key in the result cache, and older runs only count. A clause without an index leaves a superset, which the member tests. A panel whose members' results are mostly cached skips the run.
+
+With one match in 2,700 rows, the test's search executes 20 of 240 segments. [column-indexes.md](column-indexes.md#bitmaps-in-place-of-projections) has the times, which are not separated from those of the bitmaps.
 
 ## Time cells
 
