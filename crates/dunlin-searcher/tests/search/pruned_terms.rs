@@ -7,8 +7,10 @@ use crate::cluster::*;
 
 #[tokio::test(start_paused = true)]
 async fn key_that_is_frequent_on_one_leaf_and_rare_on_the_others_is_counted_exactly() {
-    for shards in [&[1][..], &[1, 2, 3]] {
-        let config = SearcherConfig { min_pruned_terms_bytes: 0, ..create_distributed_config() };
+    // The last is a search by partition.
+    for (shards, min_set_index_count) in [(&[1][..], 2), (&[1, 2, 3], 2), (&[1, 2, 3], 1)] {
+        let config =
+            SearcherConfig { min_pruned_terms_bytes: 0, min_set_index_count, ..create_distributed_config() };
         let (mut cluster, index) = (TestCluster::start(4, config).await, create_index(1, shards));
         cluster.assign_to_all_searchers(&index);
         let value = Literal::from_timestamp(cluster.next_timestamp);
