@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use dunlin_cluster::RpcServer;
-use dunlin_core::{MonotonicTime, Result, format_error};
+use dunlin_core::{MonotonicTime, Result, SegmentId, format_error};
 use dunlin_protocol::{
     BatchOutcomesRequest, BatchProgressRequest, ChangeIndexesRequest, CheckAdmissionRequest,
-    CheckDirectoryRequest, ExchangeKindsRequest, ExpungeDeletesRequest, GetRequest, ListDirectoriesRequest,
-    ReadChunksRequest, ReadLeaseRequest, ReadRowsRequest, RefreshRequest, RenewLeaseRequest, Rpc,
-    SetViewRequest, ShardStatusRequest, ViewRequest, ViewResponse, WriteBatch,
+    CheckDirectoryRequest, Compressed, ExchangeKindsRequest, ExpungeDeletesRequest, GetRequest, IndexView,
+    ListDirectoriesRequest, ReadChunksRequest, ReadLeaseRequest, ReadRowsRequest, RefreshRequest,
+    RenewLeaseRequest, Rpc, SetViewRequest, SetViewResponse, ShardStatusRequest, ViewRequest, ViewResponse,
+    WriteBatch,
 };
 use futures::future::join_all;
 
@@ -37,6 +39,15 @@ fn register_handler_with_deadline<R: Rpc, F>(
         let response = node.upgrade().map(|node| handler(node, request, deadline));
         async { response.ok_or_else(|| format_error!(Unavailable, "the indexer has stopped"))?.await }
     });
+}
+
+fn serve_new_segments<'a>(
+    node: &Node,
+    views: impl Iterator<Item = (Option<u64>, &'a IndexView)>,
+) -> Compressed<Vec<(SegmentId, Bytes)>> {
+    let segments = node.segments.collect_new_segments(views);
+    node.metrics.served_chunk_bytes.inc_by(segments.iter().map(|(_, bytes)| bytes.len() as u64).sum());
+    segments.into()
 }
 
 pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
@@ -105,16 +116,28 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
             .iter()
             .map(|request| async { node.get_served_shard(request.shard)?.get_view(request).await });
         let views = join_all(views).await;
-        let segments = node.segments.collect_new_segments(&request, &views);
-        node.metrics.served_chunk_bytes.inc_by(segments.iter().map(|(_, bytes)| bytes.len() as u64).sum());
-        Ok(ViewResponse { views, request_interval, segments: segments.into() })
+        let index_views = request.shards.iter().zip(&views).flat_map(|(check, view)| {
+            let numbers = check.indexes.iter().map(|index| index.known_segment_number);
+            numbers.zip(view.iter().flat_map(|view| &view.indexes))
+        });
+        let segments = serve_new_segments(&node, index_views);
+        Ok(ViewResponse { views, request_interval, segments })
     });
     register_handler(node, server, |node, request: SetViewRequest| async move {
         node.metrics.view_checks.inc_by(request.shards.len() as u64);
         node.park_request(&request.shards, |check| check.shard, Shard::is_serving).await;
         let views = (request.shards.iter())
             .map(|check| async { node.get_served_shard(check.shard)?.get_set_view(&request, check).await });
-        Ok(join_all(views).await)
+        let views = join_all(views).await;
+        let index_views = request.shards.iter().zip(&views).flat_map(|(check, view)| {
+            let numbers = &check.known_segment_numbers;
+            view.iter().flat_map(|view| &view.changes).map(|(position, view)| {
+                let found = numbers.binary_search_by_key(position, |entry| entry.0);
+                (found.ok().map(|found| numbers[found].1), view)
+            })
+        });
+        let segments = serve_new_segments(&node, index_views);
+        Ok(SetViewResponse { views, segments })
     });
     register_handler(node, server, |node, request: ReadLeaseRequest| async move {
         node.metrics.view_checks.inc();

@@ -6,10 +6,11 @@
 
 use std::sync::Arc;
 
-use dunlin_core::{Epoch, Error, IndexUuid, SequenceNumber, ShardId, Timestamp};
+use bytes::Bytes;
+use dunlin_core::{Epoch, Error, IndexUuid, SegmentId, SequenceNumber, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{IndexView, ViewRequirement, declare_rpc};
+use crate::{Compressed, IndexView, ViewRequirement, declare_rpc};
 
 /// Past these, a condition is weakened.
 const MAX_ALTERNATIVE_COUNT: usize = 64;
@@ -126,6 +127,16 @@ pub struct ShardSetRequest {
     pub indexes: Arc<[IndexUuid]>,
     /// The epoch of the caller's cached views, and the number of each one's version.
     pub known_versions: Option<(Epoch, Arc<[u64]>)>,
+    /// Ascending positions in `indexes`, each with its [`crate::IndexViewRequest::known_segment_number`].
+    pub known_segment_numbers: Vec<(u32, u64)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SetViewResponse {
+    /// In the order of the request.
+    pub views: Vec<Result<ShardSetView, Error>>,
+    /// As in a [`crate::ViewResponse`].
+    pub segments: Compressed<Vec<(SegmentId, Bytes)>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,4 +149,4 @@ pub struct ShardSetView {
     pub stale_age: Option<std::time::Duration>,
 }
 
-declare_rpc!(125, SetViewRequest => Vec<Result<ShardSetView, Error>>, policy = Retained, max_inline_response_bytes = 256 << 10);
+declare_rpc!(125, SetViewRequest => SetViewResponse, policy = Retained, max_inline_response_bytes = 256 << 10);

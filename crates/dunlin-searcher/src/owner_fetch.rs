@@ -9,8 +9,9 @@
 use std::sync::Weak;
 use std::time::Duration;
 
-use dunlin_core::{ChunkRange, FetchedRow, ShardId};
-use dunlin_protocol::{IndexMetadata, ReadRowsRequest, ViewResponse};
+use bytes::Bytes;
+use dunlin_core::{ChunkRange, FetchedRow, SegmentId, ShardId};
+use dunlin_protocol::{Compressed, IndexMetadata, ReadRowsRequest};
 use dunlin_segment::verify_chunk;
 use dunlin_views::SegmentReceiver;
 
@@ -36,7 +37,7 @@ impl SegmentReceiver for NewSegmentReceiver {
         })
     }
 
-    fn accept_segments(&self, ViewResponse { segments, .. }: &ViewResponse) {
+    fn accept_segments(&self, segments: &Compressed<Vec<(SegmentId, Bytes)>>) {
         let Some(node) = self.0.upgrade().filter(|_| !segments.value.is_empty()) else { return };
         let loader = &node.reads.loader;
         loader.metrics.owner_bytes.inc_by(segments.received_bytes);

@@ -102,7 +102,7 @@ impl CheckBatcher {
             }
         };
         if let (Ok(response), Some(receiver)) = (&response, self.segment_receiver.get()) {
-            receiver.accept_segments(response);
+            receiver.accept_segments(&response.segments);
         }
         let views: Vec<CheckResult> = match response.map(|response| response.views) {
             Ok(views) if views.len() == senders.len() => {

@@ -17,8 +17,8 @@ use dunlin_cache::{BoundedCache, create_cache};
 use dunlin_cluster::{Membership, RpcServer};
 use dunlin_core::limits::{OWNERSHIP_LEASE, VIEW_TIMEOUT};
 use dunlin_core::{
-    Environment, Error, ErrorKind, HashSet, IndexUuid, MonotonicTime, Result, SegmentId, SequenceNumber,
-    SessionToken, ShardId, Timestamp, format_error,
+    Environment, Epoch, Error, ErrorKind, HashSet, IndexUuid, MonotonicTime, Result, SegmentId,
+    SequenceNumber, SessionToken, ShardId, Timestamp, format_error,
 };
 use dunlin_protocol::{
     IndexMetadata, IndexView, IndexViewRequest, InvalidateLeaseRequest, ReadLeaseRequest, RenewLeaseRequest,
@@ -59,7 +59,7 @@ pub type AnnouncementHandler = Box<dyn Fn(IndexUuid, &Arc<SegmentEntry>) + Send 
 pub trait SegmentReceiver: Send + Sync {
     /// Whether this node searches the new segments of `index` on `shard` itself.
     fn is_replica(&self, index: &IndexMetadata, shard: ShardId) -> bool;
-    fn accept_segments(&self, response: &dunlin_protocol::ViewResponse);
+    fn accept_segments(&self, segments: &dunlin_protocol::Compressed<Vec<(SegmentId, bytes::Bytes)>>);
 }
 
 /// An index whose catalog entry is older than a view says.
@@ -276,6 +276,15 @@ impl ViewCache {
         })
     }
 
+    /// The view of a longer range or of a set may be old, and its new segments may have come with another view of the index.
+    fn find_known_segment_number(&self, (shard, index): (ShardId, IndexUuid), epoch: Epoch) -> u64 {
+        let now = self.environment.get_wall_time();
+        let hour_view = self.views.peek(&(shard, index, quantize_start_time(now, now, index)));
+        let hour_number =
+            hour_view.filter(|view| view.version.epoch == epoch).map(|view| find_last_segment_number(&view));
+        hour_number.max(self.sets.segment_numbers.peek(&(shard, index, epoch))).unwrap_or(0)
+    }
+
     pub fn set_segment_receiver(&self, receiver: Box<dyn SegmentReceiver>) {
         self.checker.batcher.segment_receiver.get_or_init(|| receiver);
     }
@@ -396,11 +405,8 @@ impl ViewCache {
             for ((check, base), &index) in check.indexes.iter_mut().zip(&bases).zip(indexes) {
                 let is_replica = |_: &_| receiver.is_replica(&request.indexes[index as usize], shard);
                 let Some(base) = base.as_ref().filter(is_replica) else { continue };
-                // The view of a longer range may be old, and its new segments may have come with that of the last hour.
-                let hour_key = (shard, check.index, quantize_start_time(wall_time, wall_time, check.index));
-                let hour_view = self.views.peek(&hour_key).filter(|view| view.version > base.version);
-                check.known_segment_number =
-                    Some(find_last_segment_number(hour_view.as_ref().unwrap_or(base)));
+                let known_number = self.find_known_segment_number((shard, check.index), base.version.epoch);
+                check.known_segment_number = Some(known_number.max(find_last_segment_number(base)));
             }
         }
         let result = tokio::select! {

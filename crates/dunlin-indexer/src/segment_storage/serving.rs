@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{ChunkRange, MonotonicTime, Result, SegmentId};
-use dunlin_protocol::{ReadChunksRequest, SegmentListUpdate, ShardView, ViewRequest};
+use dunlin_core::{ChunkRange, MonotonicTime, SegmentId};
+use dunlin_protocol::{IndexView, ReadChunksRequest, SegmentListUpdate};
 use futures::future::join_all;
 
 use super::{SegmentStorage, rows};
@@ -98,18 +98,16 @@ impl SegmentStorage {
         join_all(self.read_local_chunks(chunks).await.into_iter().zip(chunks).map(read_remaining_chunk)).await
     }
 
-    /// Returns the small segments that `views` add to the caller's, as far as `request` asks for them and they are in memory.
-    pub(crate) fn collect_new_segments(
+    /// Returns the small segments that `views` add to the caller's, as far as they are in memory. Each view has the
+    /// `known_segment_number` of its request.
+    pub(crate) fn collect_new_segments<'a>(
         &self,
-        request: &ViewRequest,
-        views: &[Result<ShardView>],
+        views: impl Iterator<Item = (Option<u64>, &'a IndexView)>,
     ) -> Vec<(SegmentId, Bytes)> {
         let (mut segments, mut byte_count) = (Vec::<(SegmentId, Bytes)>::new(), 0);
-        let shards =
-            request.shards.iter().zip(views).filter_map(|(check, view)| Some((check, view.as_ref().ok()?)));
-        for (check, view) in shards.flat_map(|(check, view)| check.indexes.iter().zip(&view.indexes)) {
+        for (known_number, view) in views {
             let (Some(known_number), SegmentListUpdate::Delta { upserted, .. }) =
-                (check.known_segment_number, &view.segments)
+                (known_number, &view.segments)
             else {
                 continue;
             };

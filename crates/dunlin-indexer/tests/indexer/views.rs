@@ -1,6 +1,7 @@
 //! What views contain, and when.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_core::{ErrorKind, SequenceNumber, ShardId};
@@ -211,33 +212,50 @@ async fn response_has_each_new_small_segment_once() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn view_overtakes_a_queued_batch_of_builds() {
-    let config = IndexerConfig { commit_interval: Duration::from_secs(600), ..IndexerConfig::default() };
-    let (cluster, indexes) = (Cluster::start(22, 1, config).await, [create_index(1, 1), create_index(2, 1)]);
-    for index in &indexes {
-        cluster.write_documents(index, &create_lines(0..3)).await;
-    }
-    cluster.sleep_seconds(1.5).await;
+/// The test host runs the jobs of its tenant after 900 ms.
+fn create_set_request(indexes: &[Arc<IndexMetadata>], condition: KeyCondition) -> SetViewRequest {
     let check = ShardSetRequest {
         shard: ShardId(1),
         minimum_sequence: SequenceNumber::default(),
         start_time: 0,
         indexes: indexes.iter().map(|index| index.uuid).collect(),
         known_versions: None,
+        known_segment_numbers: Vec::new(),
     };
-    let (requirement, condition) = (ViewRequirement::Recent, KeyCondition::accept_all());
-    // The test host runs this tenant's jobs after 900 ms.
-    let set_request = SetViewRequest { tenant: 900, requirement, condition, shards: vec![check] };
-    let check_view = async {
+    SetViewRequest { tenant: 900, requirement: ViewRequirement::Recent, condition, shards: vec![check] }
+}
+
+#[tokio::test(start_paused = true)]
+async fn view_and_small_set_check_overtake_a_queued_batch_of_builds() {
+    let config = IndexerConfig { commit_interval: Duration::from_secs(600), ..IndexerConfig::default() };
+    let (cluster, lines) = (Cluster::start(22, 1, config).await, create_lines(0..3));
+    let indexes = Vec::from_iter((1..=140).map(|number| create_index(number, 1)));
+    futures::future::join_all(indexes.iter().map(|index| cluster.write_documents(index, &lines))).await;
+    cluster.sleep_seconds(1.5).await;
+    let count_set_rows = async |indexes, condition| {
+        let mut response = cluster.call_node(0, &create_set_request(indexes, condition)).await.unwrap();
+        Vec::from_iter(
+            response.views.remove(0).unwrap().changes.iter().map(|(_, view)| count_listed_rows(view)),
+        )
+    };
+    let check_views = async {
         cluster.sleep_seconds(0.1).await;
         let start_time = cluster.get_time();
-        let view = cluster.get_view(&create_view_request(&indexes[0], requirement)).await;
+        let view = cluster.get_view(&create_view_request(&indexes[0], ViewRequirement::Recent)).await;
         assert_eq!((count_listed_rows(&view.indexes[0]), cluster.get_time()), (3, start_time));
+        let row_counts = count_set_rows(&indexes[1..5], KeyCondition::accept_all()).await;
+        assert_eq!((row_counts, cluster.get_time()), (vec![3; 4], start_time));
     };
-    let (set_views, ()) = futures::join!(cluster.call_node(0, &set_request), check_view);
-    let changes = set_views.unwrap().remove(0).unwrap().changes;
-    assert_eq!(Vec::from_iter(changes.iter().map(|(_, view)| count_listed_rows(view))), [3, 3]);
+    let (row_counts, ()) = futures::join!(count_set_rows(&indexes, KeyCondition::accept_all()), check_views);
+    assert_eq!(row_counts, [3; 140]);
+    // A look-up computes the keys of new rows itself, and builds no segment of them.
+    futures::future::join_all(indexes[..4].iter().map(|index| cluster.write_documents(index, &lines))).await;
+    cluster.sleep_seconds(1.5).await;
+    let (start_time, condition) = (cluster.get_time(), KeyCondition::require_all([KeyTest::Key(1)]));
+    assert_eq!(
+        (count_set_rows(&indexes[1..4], condition).await, cluster.get_time()),
+        (vec![3; 3], start_time)
+    );
 }
 
 #[tokio::test(start_paused = true)]

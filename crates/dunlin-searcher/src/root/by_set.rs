@@ -119,6 +119,7 @@ impl RootSearch<'_> {
         }
         Shortcut::IndexSet.record_use();
         let mut set = node.views.open_index_set(indexes, |_| true, start_time);
+        set.request_new_segments();
         let mut binding = self.bind_set(set.merge_field_kinds())?;
         let mut condition = binding.conditions.union.clone();
         for check_count in 1.. {

@@ -108,6 +108,12 @@ async fn lookup_in_a_few_indexes_checks_them_as_a_set() {
     // The key filters leave the second search one segment.
     assert_eq!(executed_counts, [13, 14]);
     assert!(cluster.owner.lock().view_requests.is_empty());
+    // A new segment arrives with the check.
+    cluster.owner.lock().sends_new_segments = true;
+    cluster.add_segment(indexes[5], 1, 10, Residence::Fresh).await;
+    let read_count = count_calls(&cluster, "ReadChunksRequest");
+    assert_eq!(read_answer(&cluster.client.search(call).await.unwrap()).0, 1);
+    assert_eq!(count_calls(&cluster, "ReadChunksRequest"), read_count);
 }
 
 #[tokio::test(start_paused = true)]

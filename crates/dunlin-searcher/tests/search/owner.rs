@@ -86,7 +86,7 @@ impl MockShard {
 
 impl OwnerState {
     fn create_set_view(&mut self, request: &ShardSetRequest) -> Result<ShardSetView> {
-        let ShardSetRequest { shard, minimum_sequence, start_time, indexes, known_versions } =
+        let ShardSetRequest { shard, minimum_sequence, start_time, indexes, known_versions, .. } =
             request.clone();
         let create_request = |(position, index): (usize, &IndexUuid)| {
             let known_version = known_versions
@@ -157,7 +157,19 @@ pub fn register_owner(environment: &Environment, server: &RpcServer, shared_stat
     server.register_handler(move |request: SetViewRequest| {
         let mut state = state.lock();
         let views: Vec<_> = request.shards.iter().map(|shard| state.create_set_view(shard)).collect();
-        std::future::ready(Ok(views))
+        let mut segments = Vec::new();
+        for (check, view) in request.shards.iter().zip(&views).filter(|_| state.sends_new_segments) {
+            for (position, number) in &check.known_segment_numbers {
+                if let Ok(view) = view
+                    && let SegmentListUpdate::Delta { upserted, .. } =
+                        &view.changes[*position as usize].1.segments
+                {
+                    let ids = upserted.iter().map(|entry| entry.summary.id).filter(|id| id.number > *number);
+                    segments.extend(ids.map(|id| (id, state.cached_segments[&id].clone())));
+                }
+            }
+        }
+        std::future::ready(Ok(SetViewResponse { views, segments: segments.into() }))
     });
     let state = shared_state.clone();
     server.register_handler(move |request: ReadLeaseRequest| {

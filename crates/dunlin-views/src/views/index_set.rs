@@ -7,14 +7,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dunlin_cache::{BoundedCache, create_cache};
 use dunlin_core::limits::VIEW_TIMEOUT;
 use dunlin_core::{
     Epoch, Error, ErrorKind, HashMap, IndexUuid, MonotonicTime, Result, SegmentId, SequenceNumber,
     SessionToken, ShardId, TimeRange, Timestamp, format_error,
 };
 use dunlin_protocol::{
-    IndexMetadata, IndexView, KeyCondition, KeyTest, SegmentListUpdate, SetViewRequest, ShardSetRequest,
-    ShardSetView, ShardViewRequest, ViewRequirement,
+    IndexMetadata, IndexView, KeyCondition, KeyTest, SegmentListUpdate, SetViewRequest, SetViewResponse,
+    ShardSetRequest, ShardSetView, ShardViewRequest, ViewRequirement,
 };
 use dunlin_schema::{FieldKinds, FirstValues};
 use dunlin_segment::{KeyFilter, Shortcut, prefetch_elements};
@@ -76,11 +77,18 @@ pub(super) struct SetCache {
     capacity_bytes: u64,
     sets: Mutex<HashMap<SetKey, CachedSet>>,
     filters: Arc<KeyFilters>,
+    /// The highest segment number that a set has listed, for the indexes whose new segments come with their views.
+    pub segment_numbers: BoundedCache<(ShardId, IndexUuid, Epoch), u64>,
 }
 
 impl SetCache {
     pub(super) fn new(capacity_bytes: u64) -> Self {
-        Self { capacity_bytes, sets: Mutex::default(), filters: Arc::default() }
+        Self {
+            capacity_bytes,
+            sets: Mutex::default(),
+            filters: Arc::default(),
+            segment_numbers: create_cache(1 << 20, |_| 0),
+        }
     }
 
     fn find_set(&self, key: SetKey, indexes: &[IndexUuid]) -> Option<(Arc<ShardSet>, SequenceNumber)> {
@@ -119,6 +127,8 @@ struct SetShard {
     /// Of the shard's indexes in the search's.
     positions: Vec<u32>,
     indexes: Arc<[IndexUuid]>,
+    /// Those positions in `indexes` whose new segments should come with the view.
+    loaded_positions: Vec<u32>,
     /// The cached view until a check has replaced it.
     view: Option<Arc<ShardSet>>,
     sequence: SequenceNumber,
@@ -193,6 +203,7 @@ impl ViewCache {
                 key,
                 start_time: quantize_start_time(start_time, now, IndexUuid(key.1)),
                 positions,
+                loaded_positions: Vec::new(),
                 indexes: view.as_ref().map_or_else(|| uuids.into(), |view| view.indexes.clone()),
                 view,
                 sequence: sequence.unwrap_or_default(),
@@ -313,6 +324,12 @@ impl ViewCache {
                         deleted.push(shard.positions[position as usize]);
                         continue;
                     };
+                    if shard.loaded_positions.binary_search(&position).is_ok() {
+                        let ids = new_part.segments.iter().map(|entry| entry.summary.id);
+                        let number = ids.filter(|id| id.epoch == update.epoch).map(|id| id.number).max();
+                        let key = (shard.key.0, shard.indexes[position as usize], update.epoch);
+                        self.sets.segment_numbers.insert(key, number.unwrap_or(0));
+                    }
                     view.memory_size = view.memory_size + new_part.memory_size - part.memory_size;
                     (*part, versions[position as usize]) = (Arc::new(new_part), version);
                 }
@@ -342,6 +359,18 @@ impl ViewCache {
             start_time: shard.start_time,
             indexes: shard.indexes.clone(),
             known_versions: shard.find_base().map(|base| (base.epoch, base.versions.clone())),
+            known_segment_numbers: shard.find_base().map_or_else(Vec::new, |base| {
+                let find_number = |position: &u32| {
+                    (
+                        *position,
+                        self.find_known_segment_number(
+                            (shard.key.0, shard.indexes[*position as usize]),
+                            base.epoch,
+                        ),
+                    )
+                };
+                shard.loaded_positions.iter().map(find_number).collect()
+            }),
         };
         let request = SetViewRequest {
             tenant: check.tenant,
@@ -366,12 +395,15 @@ impl ViewCache {
                 }
             }
         };
-        let views = tokio::select! {
+        let SetViewResponse { views, segments } = tokio::select! {
             biased;
             views = membership.read_from_indexer(&owner, &request, timeout) => views?,
             error = probes => return Err(error),
             _ = select_all(changes) => return Err(format_error!(NotOwner, "shard {first_shard} is changing owners")),
         };
+        if let Some(receiver) = self.checker.batcher.segment_receiver.get() {
+            receiver.accept_segments(&segments);
+        }
         match views.len() == shards.len() {
             true => Ok(views),
             false => Err(format_error!(Internal, "{} views answer {} checks", views.len(), shards.len())),
@@ -454,6 +486,17 @@ impl IndexSet<'_> {
             let values = shard.view.as_ref()?.parts.iter().map(|part| &part.first_values);
             Some((shard.key.0, shard.indexes.iter().copied().zip(values)))
         })
+    }
+
+    /// Makes checks also return the small new segments of the indexes that this node serves, which saves a round trip.
+    pub fn request_new_segments(&mut self) {
+        let Some(receiver) = self.cache.checker.batcher.segment_receiver.get() else { return };
+        for shard in &mut self.shards {
+            let positions = (0..).zip(&shard.positions);
+            let served = positions
+                .filter(|(_, index)| receiver.is_replica(&self.indexes[**index as usize], shard.key.0));
+            shard.loaded_positions = served.map(|(position, _)| position).collect();
+        }
     }
 
     /// Checks every shard with its owner. Returns whether [`Self::merge_field_kinds`] may have changed.
