@@ -17,8 +17,24 @@ Warming also counts only the memory that searched chunks leave. Its gain was not
 
 ## The gates
 
-A class is a priority, a magnitude of the time range, and whether the search has aggregations or a field pattern. Its cost is the CPU time of all its leaves, plus loaded bytes at 70 MB/s.
-Each gate admits 0.26 s of that per core. The cost counts only while requests queue and some searcher uses half of its cores. Otherwise searches wait for the store, and a bound only idles the tier.
+A class is a priority, a magnitude of the time range, and whether the search has aggregations or a field pattern. Its cost is the CPU time of all its leaves.
+Each gate admits 0.26 s of that per core. The cost counts only while over half of the index's searches wait 100 ms for cores, or are refused by a replica. Otherwise searches wait for views or bytes, and a bound only idles the tier.
+
+At first the cost included loaded bytes at 70 MB/s, and counted while any peer was late and any searcher used half of its cores. At 30% of `curlew` the gates then refused 1,300 searches a second while the median searcher used 45% of its core.
+From the code, there were three causes:
+
+- In a large tier, some peer is always late and some searcher is always busy.
+- A load counted once for each search that waited for it.
+- Replicas' refusals lowered the bound to one search per root, and only answers raised it, by 1% each. A root with three searches a second needed up to two minutes. The bound now also doubles each second while searches do not wait for cores.
+
+| One run each, on a busy machine | 5e830a66 | These gates, and [small shard units](unit-sizes.md) |
+|---|--:|--:|
+| `hot-index` at an eighth, with 24 searchers on 6 saturated cores: failed searches; timeouts among them | 22,065; 2,712 | 10,827; 169 |
+| Its answers a second on the late plateau, of 300 | 150 | 232 |
+| Its failed searches in the last 10 s of scale-in | 80 | 0 |
+| `long_searches_collapse_under_overload.py` on 2 cores: goodput as a share of capacity; timeouts | 49%; 37 | 65%; 0 |
+
+The gates' gain by itself was not measured. A unit test shows a root with three searches a second restoring its bound within 5 s.
 
 ## Three runs on separate machines
 

@@ -30,3 +30,8 @@ while the tier was two thirds idle. Its first use of a column also loaded that c
 
 **Its gain by itself was not measured.** The only run with this change alone is the first column of the table in `cache-warming.md`, whose tail was store reads. With four searchers a search can also gain little.
 Tests show that a cold replica executes under half of a search's segments itself, and none elsewhere once its misses have repeated.
+
+## Since shard units are small
+
+A shard unit now has at most 1 M rows per core ([unit-sizes.md](unit-sizes.md)), so the first option above was taken after all, and offloading by CPU time is removed. 08fc916d's parent has it.
+Only a job that lacks columns still goes to its home. It does so whatever the home's delay, and is hedged only to another replica of the home: running it locally loaded the same bytes from that late home.
