@@ -11,10 +11,9 @@ use dunlin_segment::{MAX_INDEXED_ROWS, RunLayout};
 
 use crate::config::{RECENT_SPAN, SearcherConfig};
 use crate::messages::SegmentTask;
+use crate::units::has_late_lines;
 
 const MINUTE: Timestamp = 60_000_000_000;
-/// A segment of late lines spans more. As a member, it would make most time ranges cut its run.
-const MAX_MEMBER_SPAN: Timestamp = 5 * MINUTE;
 /// Between the ends of a run's first and last member.
 const MAX_RUN_SPAN: Timestamp = 15 * MINUTE;
 /// Segments that ended this long ago wait for no further members.
@@ -32,13 +31,10 @@ pub(crate) struct Run {
     pub is_building: AtomicBool,
 }
 
+/// A segment of late lines would make most time ranges cut its run.
 pub(crate) fn may_join_run(summary: &SegmentSummary, config: &SearcherConfig) -> bool {
     (summary.byte_count >= config.min_run_segment_bytes || summary.row_count >= config.min_run_segment_rows)
         && !has_late_lines(summary)
-}
-
-pub(crate) fn has_late_lines(summary: &SegmentSummary) -> bool {
-    summary.time_range.end.saturating_sub(summary.time_range.start) > MAX_MEMBER_SPAN
 }
 
 /// Returns the runs that the recent segments of `tasks`, which are in none, can form now.

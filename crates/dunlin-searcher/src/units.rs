@@ -21,7 +21,6 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::SearcherConfig;
-use crate::runs::has_late_lines;
 
 /// Bounds the entries that slots take in the assignment table.
 const SLOT_COUNT: u64 = 2_048;
@@ -38,6 +37,8 @@ const HANDOVER_ROW_DIVISOR: u64 = 4;
 /// A shard unit also keeps older segments of late lines, with up to this share of its rows. They share no home with others,
 /// so the shortest ranges would need a call for them alone.
 const LATE_ROW_DIVISOR: u64 = 3;
+/// Five minutes. A segment of late lines spans more.
+const MAX_ON_TIME_SPAN: Timestamp = 300_000_000_000;
 
 /// The finalizer of SplitMix64, over two inputs.
 pub(crate) fn mix_hashes(first: u64, second: u64) -> u64 {
@@ -85,6 +86,10 @@ fn find_sequence_period(summary: &SegmentSummary, period_rows: u64) -> Option<u6
     let row_count = u64::from(summary.row_count).max(1);
     let length_bits = (length.saturating_mul(period_rows) / row_count).max(1).ilog2().min(61) + 1;
     (length >= row_count).then_some(summary.max_sequence.0 >> length_bits << length_bits)
+}
+
+pub(crate) fn has_late_lines(summary: &SegmentSummary) -> bool {
+    summary.time_range.end.saturating_sub(summary.time_range.start) > MAX_ON_TIME_SPAN
 }
 
 /// Sums the rows of `segments`, which descend by the end of their time range, through the first for whose sum `has_room` is
