@@ -53,6 +53,7 @@ pub(crate) struct SearchMetrics {
     pub cell_hits: Counter,
     pub admitted: Gauge,
     pub index_bytes: Gauge,
+    pub derived_bytes: Family<[(&'static str, &'static str); 1], Gauge>,
     pub queue_delay_seconds: Gauge<f64, AtomicU64>,
     phase_seconds: [(Phase, SecondsCounter); 11],
     slowest_leaf_seconds: SecondsCounter,
@@ -121,6 +122,11 @@ impl SearchMetrics {
             ),
             cell_hits: add_counter("search_cell_hits", "Runs of segments answered from their cells"),
             index_bytes: add_gauge("search_index_bytes", "Memory of the indexes of segments and runs"),
+            derived_bytes: environment.register_metric(
+                "cache_derived_bytes",
+                "Memory of the caches of data that is derived from segments",
+                Family::default(),
+            ),
             admitted: add_gauge("searches_in_progress", "Searches and leaf requests in progress"),
             queue_delay_seconds: environment.register_metric(
                 "search_queue_delay_seconds",

@@ -133,13 +133,15 @@ impl SearcherNode {
         self.results.as_ref().map_or(0, |results| results.weight()) + self.cells.get_byte_count()
     }
 
-    /// The memory of all caches of data that is derived from segments.
-    fn count_derived_bytes(&self) -> u64 {
-        self.count_result_bytes()
-            + self.views.count_set_bytes()
-            + self.combined.count_bytes()
-            + self.reads.count_reader_bytes()
-            + self.reads.column_indexes.count_bytes()
+    /// The memory of each cache of data that is derived from segments.
+    fn measure_derived_caches(&self) -> [(&'static str, u64); 5] {
+        [
+            ("results", self.count_result_bytes()),
+            ("index_sets", self.views.count_set_bytes()),
+            ("combined_segments", self.combined.count_bytes()),
+            ("footers", self.reads.count_reader_bytes()),
+            ("indexes", self.reads.column_indexes.count_bytes()),
+        ]
     }
 
     fn get_status(&self) -> SearcherStatus {
@@ -191,7 +193,12 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
         node.reads.working_set.renew_segments(&indexed_segments);
         node.reads.working_set.renew_segments(&node.views.list_filtered_segments());
         node.metrics.index_bytes.set(node.reads.column_indexes.count_bytes() as i64);
-        let excess_bytes = node.count_derived_bytes().saturating_sub(node.config.derived_allowance_bytes);
+        let mut derived_bytes = 0;
+        for (name, byte_count) in node.measure_derived_caches() {
+            node.metrics.derived_bytes.get_or_create(&[("cache", name)]).set(byte_count as i64);
+            derived_bytes += byte_count;
+        }
+        let excess_bytes = derived_bytes.saturating_sub(node.config.derived_allowance_bytes);
         node.reads.loader.cache.set_reserved_memory(excess_bytes);
         let status = node.get_status();
         let refused_count = status.refused_count - previous.refused_count;

@@ -92,6 +92,19 @@ struct DueSegment {
     idle_time: Duration,
 }
 
+impl DueSegment {
+    fn new(
+        demand: SegmentDemand,
+        chunks: Arc<[ChunkRange]>,
+        fits_on_disk: bool,
+        wall_time: Timestamp,
+    ) -> Self {
+        let is_aged = compute_age(&demand.summary, wall_time) >= MIN_AGED_SEGMENT_AGE;
+        let idle_time = if is_aged { Duration::ZERO } else { OWNED_CHUNK_IDLE_TIME };
+        Self { demand, chunks, fits_on_disk, idle_time }
+    }
+}
+
 fn compute_age(summary: &SegmentSummary, wall_time: Timestamp) -> Timestamp {
     wall_time.saturating_sub(summary.time_range.end).max(0)
 }
@@ -169,14 +182,17 @@ impl SearcherNode {
             .collect()
     }
 
-    /// On a new replica of `unit`: copies the small chunks of the segments that `sibling` is the home of, and starts to
-    /// warm the rest.
+    /// On a new replica of `unit`: copies the small chunks of the segments that `sibling` is the home of, as far as they
+    /// have room, and starts to warm the rest.
     pub(crate) async fn take_over_home_segments(&self, unit: UnitKey, sibling: &Arc<Member>) {
         let segments = self.peers.call_peer(sibling, &HomeSegmentsRequest { unit }).await.unwrap_or_default();
-        let reads = segments
-            .iter()
-            .flat_map(|(demand, chunks)| chunks.iter().map(|chunk| ChunkRead::new(demand.source, *chunk)));
-        self.reads.loader.load_paced(&Vec::from_iter(reads), FillCause::MovedReplica).await;
+        let (loader, wall_time) = (&self.reads.loader, self.environment.get_wall_time());
+        for (demand, chunks) in &segments {
+            let due = DueSegment::new(demand.clone(), chunks[..].into(), false, wall_time);
+            let mut reads = self.list_warming_reads(&due, ChunkClass::Small);
+            reads.iter_mut().for_each(|read| read.store_access = StoreAccess::Allowed);
+            loader.load_paced(&reads, FillCause::MovedReplica).await;
+        }
         self.serve_warm_request(WarmRequest {
             segments: segments.into_iter().map(|(demand, _)| demand).collect(),
         });
@@ -256,10 +272,7 @@ impl SearcherNode {
         for HomeSegment { demand, chunks, check_times, .. } in segments {
             disk_bytes = disk_bytes.saturating_sub(demand.source.byte_count);
             if check_times[class as usize] <= now && (class == ChunkClass::Small || !chunks.is_empty()) {
-                let (demand, chunks) = (demand.clone(), chunks.clone());
-                let is_aged = compute_age(&demand.summary, wall_time) >= MIN_AGED_SEGMENT_AGE;
-                let idle_time = if is_aged { Duration::ZERO } else { OWNED_CHUNK_IDLE_TIME };
-                due_segments.push(DueSegment { demand, chunks, fits_on_disk: disk_bytes > 0, idle_time });
+                due_segments.push(DueSegment::new(demand.clone(), chunks.clone(), disk_bytes > 0, wall_time));
             }
         }
         due_segments.reverse();

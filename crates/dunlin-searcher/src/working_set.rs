@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use dunlin_cache::MAX_SMALL_CHUNK_BYTES;
 use dunlin_cluster::UnitKey;
 use dunlin_core::{ChunkRange, HashMap, MonotonicTime, SegmentId};
 use parking_lot::Mutex;
@@ -20,8 +21,6 @@ const RETAINED_FETCH_INTERVAL_COUNT: u8 = 2;
 const MAX_CHUNK_COUNT: usize = 500_000;
 /// A new replica leaves a chunk that was read less often to the segment's home, if that is another unit.
 const MIN_COPIED_READ_COUNT: u16 = 3;
-/// A larger chunk holds identifiers or texts. Those are half of the searched bytes, and few searches read them.
-const MAX_SMALL_CHUNK_BYTES: u32 = 120 << 10;
 
 #[derive(Default)]
 struct ChunkUse {
