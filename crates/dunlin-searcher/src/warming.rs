@@ -48,8 +48,8 @@ const WARM_DISK_PERCENT: u64 = 80;
 const MIN_LARGE_SEGMENT_BYTES: u64 = 1 << 20;
 /// A segment that may be merged again is not loaded before this age.
 const MIN_SMALL_SEGMENT_AGE: Timestamp = MINUTE;
-/// Enough reads to cover the store's latency at the rate of `load_paced`.
-const PENDING_SEGMENTS_PER_CORE: usize = 16;
+/// By `ChunkClass`: just enough reads to cover the store's latency at the rate of `load_paced`, so that a slower store gets fewer.
+const PENDING_SEGMENTS_PER_CORE: [usize; 2] = [16, 2];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ChunkClass {
@@ -280,7 +280,7 @@ impl SearcherNode {
     }
 
     async fn load_home_segments(&self, class: ChunkClass) {
-        let max_load_count = PENDING_SEGMENTS_PER_CORE * self.environment.get_core_count();
+        let max_load_count = PENDING_SEGMENTS_PER_CORE[class as usize] * self.environment.get_core_count();
         let (mut loads, mut due_segments, mut plan_time) =
             (FuturesUnordered::new(), Vec::new(), MonotonicTime::default());
         loop {

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use super::{ChunkLoader, ChunkRead, FillCause, split_reads};
 
 /// By descending priority: moved replicas, other copies, the small chunks of homes, and their large ones.
-const BYTES_PER_CORE_SECOND: [f64; 4] = [120e6, 60e6, 40e6, 10e6];
+const BYTES_PER_CORE_SECOND: [f64; 4] = [120e6, 60e6, 40e6, 5e6];
 /// Loads of this priority or a lower one pause while searches wait for a core, for bytes or for the store.
 const WARMING_PRIORITY: usize = 2;
 /// Searches on both nodes wait behind at most one such batch. It is too large to be compressed.
