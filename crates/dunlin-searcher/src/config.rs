@@ -82,8 +82,8 @@ pub struct SearcherConfig {
     pub min_owner_fetch_bytes: u64,
     /// The search of a segment in a shard unit that lacks this much runs on its home. See `journal/offloading.md`.
     pub min_offloaded_bytes: u64,
-    /// The share of the memory cache for whole segments of the last hour, loaded before a fetch needs them. 0 turns that off.
-    pub warm_cache_percent: u64,
+    /// Homes load the searched segments of the last hour before a request needs them. Tests of demand loads turn that off.
+    pub warms_homes: bool,
 }
 
 impl SearcherConfig {
@@ -137,7 +137,7 @@ impl Default for SearcherConfig {
             view_lease: dunlin_core::limits::VIEW_LEASE,
             min_owner_fetch_bytes: 128 << 10,
             min_offloaded_bytes: 64 << 10,
-            warm_cache_percent: 60,
+            warms_homes: true,
         }
     }
 }

@@ -44,8 +44,8 @@ const MIN_AGED_SEGMENT_AGE: Timestamp = 25 * MINUTE;
 /// The older a segment is, the likelier a miss waits for the store. Its searches count double for each such age.
 const DEMAND_DOUBLING_AGE: Timestamp = 8 * MINUTE;
 const WARM_DISK_PERCENT: u64 = 80;
-/// A smaller segment is not warmed. Its owner keeps it longest, and sends it in one response.
-const MIN_LARGE_SEGMENT_BYTES: u64 = 1 << 20;
+/// A smaller segment is one chunk, which its first search loads.
+const MIN_WARMED_SEGMENT_BYTES: u64 = 256 << 10;
 /// A segment that may be merged again is not loaded before this age.
 const MIN_SMALL_SEGMENT_AGE: Timestamp = MINUTE;
 /// By `ChunkClass`: just enough reads to cover the store's latency at the rate of `load_paced`, so that a slower store gets fewer.
@@ -116,14 +116,14 @@ fn create_background_read(source: SegmentSource, chunk: ChunkRange) -> ChunkRead
 impl SearcherNode {
     /// Counts a search of `tasks` on this node.
     pub(crate) fn record_demand<'a>(&self, tasks: impl Iterator<Item = &'a SegmentTask>) {
-        if self.config.warm_cache_percent == 0 {
+        if !self.config.warms_homes {
             return;
         }
         let (now, wall_time) = (self.environment.get_monotonic_time(), self.environment.get_wall_time());
         let mut tasks = tasks
             .filter(|SegmentTask { entry, .. }| {
                 let (summary, age) = (&entry.summary, compute_age(&entry.summary, wall_time));
-                summary.byte_count >= MIN_LARGE_SEGMENT_BYTES
+                summary.byte_count >= MIN_WARMED_SEGMENT_BYTES
                     && entry.location != SegmentLocation::Fresh
                     && age <= RECENT_SPAN
                     && (summary.byte_count >= self.config.min_run_segment_bytes

@@ -16,7 +16,7 @@ async fn start_cluster() -> (TestCluster, Arc<IndexMetadata>) {
     let config = SearcherConfig {
         max_unit_rows_per_core: 1_000_000,
         result_cache_bytes: 0,
-        warm_cache_percent: 0,
+        warms_homes: false,
         min_offloaded_bytes: 1,
         ..create_distributed_config()
     };

@@ -6,7 +6,7 @@ use crate::cluster::*;
 
 #[tokio::test(start_paused = true)]
 async fn row_group_is_loaded_only_after_its_fetches_have_repeated() {
-    let config = SearcherConfig { warm_cache_percent: 0, ..SearcherConfig::default() };
+    let config = SearcherConfig { warms_homes: false, ..SearcherConfig::default() };
     let (mut cluster, index) = (TestCluster::start(1, config).await, create_index(1, &[1]));
     cluster.add_segment(&index, 1, 25_000, Residence::OwnerAndStore).await;
     let mut counts = Vec::new();

@@ -23,7 +23,7 @@ fn sum_leaf_seconds(cluster: &TestCluster, phase: &str) -> f64 {
 
 /// Each of two indexes is served by one searcher, so either is a leaf of the other. The third searcher serves nothing.
 async fn start_cluster(residence: Residence) -> (TestCluster, [Arc<IndexMetadata>; 2]) {
-    let config = SearcherConfig { result_cache_bytes: 0, warm_cache_percent: 0, ..SearcherConfig::default() };
+    let config = SearcherConfig { result_cache_bytes: 0, warms_homes: false, ..SearcherConfig::default() };
     let mut cluster = TestCluster::start(3, config).await;
     let indexes = [create_index(1, &[1]), create_index(2, &[1])];
     for (searcher_index, index) in indexes.iter().enumerate() {

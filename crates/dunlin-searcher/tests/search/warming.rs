@@ -80,3 +80,22 @@ async fn home_that_lacks_room_for_whole_segments_keeps_their_searched_columns_an
     }
     assert_eq!(cluster.sum_statuses(|status| status.bytes_from_store), store_bytes);
 }
+
+#[tokio::test(start_paused = true)]
+async fn segment_of_a_few_chunks_needs_its_owner_no_more_once_it_is_warmed() {
+    let (mut cluster, index) =
+        (TestCluster::start(1, SearcherConfig::default()).await, create_index(1, &[1]));
+    cluster.next_timestamp = cluster.environment.get_wall_time() - 10 * MINUTE;
+    cluster.add_segment(&index, 1, 30_000, Residence::OwnerAndStore).await;
+    let mut call = create_call(&[&index]);
+    call.request.size = 0;
+    for _ in 0..2 {
+        cluster.client.search(call.clone()).await.unwrap();
+    }
+    cluster.sleep_millis(3_000).await;
+    let served_bytes = cluster.owner.lock().served_bytes;
+    cluster.assert_search(&[&index]).await;
+    let owner = cluster.owner.lock();
+    assert!(owner.cached_segments.values().all(|bytes| bytes.len() < 1 << 20));
+    assert_eq!((owner.served_bytes, owner.row_request_count), (served_bytes, 0));
+}

@@ -89,7 +89,7 @@ fn draw_searcher_config(random: &mut Rng, core_count: u64) -> SearcherConfig {
         min_owner_fetch_bytes: random.u64(1..2 << 10),
         min_offloaded_bytes: random.u64(1..8 << 10),
         max_inline_duration: Duration::from_micros(random.u64(..300)),
-        warm_cache_percent: random.u64(..60),
+        warms_homes: random.u8(..4) > 0,
         min_filtered_home_count: 1,
         ..SearcherConfig::default()
     }
