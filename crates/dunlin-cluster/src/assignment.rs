@@ -51,7 +51,7 @@ pub enum ReplicaState {
     Serving,
     /// Serves until no replica of the unit is `Loading`.
     Draining,
-    /// The unit's oldest searcher, after a move. It gets no searches, but keeps the searched chunks for scale-in.
+    /// The unit's oldest searcher, after a move. It gets no searches and loads nothing, but keeps its searched chunks for scale-in.
     Standby,
 }
 

@@ -185,7 +185,8 @@ pub(crate) struct WorkingSetRequest {
     pub max_bytes: u64,
 }
 
-declare_rpc!(320, WorkingSetRequest => Reply<Vec<(SegmentSource, Vec<ChunkRange>)>>);
+// Each chunk with whether its reads continue.
+declare_rpc!(320, WorkingSetRequest => Reply<Vec<(SegmentSource, Vec<(ChunkRange, bool)>)>>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct OpenPointInTimeRequest {

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::fill::{ChunkRead, FillCause, MAX_SOURCE_LOAD_PERCENT, StoreAccess, split_reads};
+use crate::fill::{ChunkRead, FillCause, split_reads};
 use crate::messages::WorkingSetRequest;
 use crate::node::SearcherNode;
 
@@ -27,9 +27,9 @@ const CACHE_SHARE_DIVISOR: u64 = 2;
 /// An added replica has this many batches of this size in flight, which hides the round trips.
 const SURGE_BATCH_COUNT: usize = 3;
 const SURGE_BATCH_BYTES: u64 = 1 << 20;
-const STANDBY_LOAD_INTERVAL: Duration = Duration::from_secs(20);
-/// A smaller recent segment is soon merged away, so a standby does not load it.
-const MIN_STANDBY_SEGMENT_BYTES: u64 = 1 << 20;
+/// At this interval a standby's chunks count as idle for at most one interval. So warming does not replace them, and they
+/// do not displace what this node's own searches keep reading.
+const STANDBY_RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
 
 pub(crate) struct LocalReplicas {
     node: Arc<SearcherNode>,
@@ -137,38 +137,46 @@ impl LocalReplicas {
             .cloned()
     }
 
-    /// The chunks of a serving replica's working set that this node lacks.
+    /// The chunks of a serving replica's working set that this node lacks. A full cache that has kept part of a segment adds
+    /// only those whose reads continue: any other would evict one that is as likely to be read.
     async fn list_missing_reads(&self, unit: UnitKey) -> Vec<ChunkRead> {
         let (peers, cache) = (&self.node.peers, &self.node.reads.loader.cache);
         let Some(sibling) = self.select_sibling(unit) else { return Vec::new() };
         let request =
             WorkingSetRequest { unit, max_bytes: cache.get_memory_capacity() / CACHE_SHARE_DIVISOR };
-        let segments = peers.call_peer(&sibling, &request).await.unwrap_or_default().into_iter();
-        let reads = segments
-            .flat_map(|(source, chunks)| chunks.into_iter().map(move |chunk| ChunkRead::new(source, chunk)));
-        reads.filter(|read| cache.get_from_memory(read.source.segment, read.chunk).is_none()).collect()
+        let (mut reads, mut rare_reads) = (Vec::new(), Vec::new());
+        for (source, mut chunks) in peers.call_peer(&sibling, &request).await.unwrap_or_default() {
+            let listed_count = chunks.len();
+            chunks.retain(|(chunk, _)| cache.get_from_memory(source.segment, *chunk).is_none());
+            let is_partly_cached = chunks.len() < listed_count;
+            for (chunk, is_read_continually) in chunks {
+                let reads =
+                    if is_partly_cached && !is_read_continually { &mut rare_reads } else { &mut reads };
+                reads.push(ChunkRead::new(source, chunk));
+            }
+        }
+        if cache
+            .has_room(reads.iter().chain(&rare_reads).map(|read| read.chunk), 2 * STANDBY_RENEWAL_INTERVAL)
+        {
+            reads.append(&mut rare_reads);
+        }
+        reads
     }
 
+    /// Keeps the chunks that a new replica would load from this node. It loads nothing.
     async fn run_standby(self: Arc<Self>, unit: UnitKey) {
-        let (environment, loader) = (&self.node.environment, &self.node.reads.loader);
+        let (environment, cache) = (&self.node.environment, &self.node.reads.loader.cache);
+        let home_segments = self.node.list_home_segments(unit).into_iter();
+        let mut segments: Vec<_> = home_segments.map(|(demand, chunks)| (demand.source, chunks)).collect();
+        for (source, chunks) in self.node.reads.working_set.list_chunks(unit, u64::MAX) {
+            segments.push((source, chunks.into_iter().map(|(chunk, _)| chunk).collect()));
+        }
+        segments.retain(|(source, _)| source.location != SegmentLocation::Fresh);
         loop {
-            environment.sleep(environment.apply_jitter(STANDBY_LOAD_INTERVAL)).await;
-            let mut reads = self.list_missing_reads(unit).await;
-            reads.retain(|ChunkRead { source, chunk, .. }| {
-                (!source.is_recent || source.byte_count >= MIN_STANDBY_SEGMENT_BYTES)
-                    && !loader.cache.is_on_disk(source.segment, *chunk)
-            });
-            let (peers, topology) = (&self.node.peers, self.node.peers.topology.get_topology());
-            reads.retain(|read| {
-                let home = peers.find_home(&topology, read.source.placement);
-                home.is_none_or(|home| home.load_percent <= MAX_SOURCE_LOAD_PERCENT)
-            });
-            // Without a sibling in its zone, it reads the store once a segment is committed.
-            if !topology.list_serving_replicas(unit).iter().any(|member| peers.is_in_local_zone(member)) {
-                reads.retain(|read| read.source.location != SegmentLocation::Fresh);
-                reads.iter_mut().for_each(|read| read.store_access = StoreAccess::Preferred);
+            for (source, chunks) in &segments {
+                cache.renew_in_memory(source.segment, chunks.iter().copied(), STANDBY_RENEWAL_INTERVAL);
             }
-            loader.load_paced(&reads, FillCause::Standby).await;
+            environment.sleep(environment.apply_jitter(STANDBY_RENEWAL_INTERVAL)).await;
         }
     }
 

@@ -102,7 +102,7 @@ impl SearcherNode {
         self.register_handler(server, |node, request: WorkingSetRequest| async move {
             let mut segments = node.reads.working_set.list_chunks(request.unit, request.max_bytes);
             for (source, chunks) in &mut segments {
-                chunks.retain(|chunk| {
+                chunks.retain(|(chunk, _)| {
                     node.reads.loader.cache.get_from_memory(source.segment, *chunk).is_some()
                 });
             }

@@ -31,15 +31,18 @@ struct ChunkUse {
 }
 
 impl ChunkUse {
-    /// Whether a new replica loads the chunk before it serves. `read_count` decays to `MIN_COPIED_READ_COUNT`, so it is higher
-    /// only while the reads continue.
+    /// `read_count` decays to `MIN_COPIED_READ_COUNT`, by a quarter in each interval.
+    fn is_read_continually(&self) -> bool {
+        self.read_count > MIN_COPIED_READ_COUNT
+    }
+
+    /// Whether a new replica loads the chunk before it serves. A large one holds identifiers or texts, which few searches read.
     fn is_copied(&self, range: &ChunkRange, source: &SegmentSource) -> bool {
-        let min_count = match source.placement.fetch_unit {
-            _ if range.length > MAX_SMALL_CHUNK_BYTES => MIN_COPIED_READ_COUNT + 1,
-            Some(_) => MIN_COPIED_READ_COUNT,
-            None => 0,
-        };
-        self.is_searched && self.read_count >= min_count
+        self.is_searched
+            && match range.length > MAX_SMALL_CHUNK_BYTES {
+                true => self.is_read_continually(),
+                false => source.placement.fetch_unit.is_none() || self.read_count >= MIN_COPIED_READ_COUNT,
+            }
     }
 }
 
@@ -150,8 +153,13 @@ impl WorkingSet {
         units
     }
 
-    /// The most often searched chunks of `unit`, up to `max_bytes`, by segment and in offset order.
-    pub(crate) fn list_chunks(&self, unit: UnitKey, max_bytes: u64) -> Vec<(SegmentSource, Vec<ChunkRange>)> {
+    /// The most often searched chunks of `unit`, up to `max_bytes`, by segment and in offset order. Each has whether its
+    /// reads continue.
+    pub(crate) fn list_chunks(
+        &self,
+        unit: UnitKey,
+        max_bytes: u64,
+    ) -> Vec<(SegmentSource, Vec<(ChunkRange, bool)>)> {
         let state = self.0.lock();
         let mut chunks = Vec::new();
         for segment in state.segments.values().filter(|segment| segment.source.placement.unit == unit) {
@@ -167,6 +175,13 @@ impl WorkingSet {
         });
         chunks.sort_unstable_by_key(|(source, range, _)| (Reverse(source.segment), range.offset));
         let segments = chunks.chunk_by(|first, second| first.0.segment == second.0.segment);
-        segments.map(|chunks| (*chunks[0].0, chunks.iter().map(|(_, range, _)| *range).collect())).collect()
+        segments
+            .map(|chunks| {
+                (
+                    *chunks[0].0,
+                    chunks.iter().map(|(_, range, chunk)| (*range, chunk.is_read_continually())).collect(),
+                )
+            })
+            .collect()
     }
 }

@@ -3,7 +3,7 @@
 //! Invariants: a unit enters the table on the searchers that already serve it, so a join moves nothing. A replica
 //! count follows the request rate and the CPU cost, never a delay. A replica moves only if its searcher drains, is
 //! ejected, stays overloaded or is outside the unit's origin zone, and it serves until its replacement does. A unit's
-//! oldest searcher stays its standby while it has room, so scale-in copies only what is new.
+//! oldest searcher stays its standby, so scale-in copies only what is new.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -53,8 +53,8 @@ const MIN_OPTIONAL_REPLICA_RATE: f32 = 2.0;
 /// A move for CPU or an optional replica needs a core of load for each such number of searched bytes. Copying and indexing
 /// those then costs what their searches do in about two minutes.
 const MAX_COPIED_BYTES_PER_BUSY_CORE: f32 = 4e9;
-/// A smaller unit is copied sooner than a standby is refreshed.
-const MIN_STANDBY_BYTES: u64 = 1 << 20;
+/// After this time most of a standby's segments have left the last hour.
+const STANDBY_LIFETIME: Duration = Duration::from_secs(3_600);
 /// A unit is saturated if it needs over the first share of a searcher whose units together need over the second.
 const SATURATED_SHARES: [f32; 2] = [0.1, 0.6];
 /// A saturated unit's load is not smoothed if it has risen by this factor.
@@ -90,6 +90,8 @@ struct UnitHistory {
     request_time: MonotonicTime,
     /// When its current `Loading` replicas were first added.
     loading_time: MonotonicTime,
+    /// When it last had no standby.
+    standby_time: MonotonicTime,
     origin_zone: Option<ZoneId>,
 }
 
@@ -149,17 +151,11 @@ impl Unit<'_> {
         self.replicas.iter().any(|replica| matches!(replica.state, Loading | Draining))
     }
 
-    /// Scale-in stops the newest searchers first.
+    /// It becomes the standby once it no longer serves, since scale-in stops the newest searchers first.
     fn find_oldest_searcher(&self, capacity: &Capacity) -> Option<NodeId> {
         let nodes =
             self.replicas.iter().map(|replica| replica.node).filter(|node| capacity.is_available(*node));
         nodes.min_by_key(|node| capacity.get_join_number(*node))
-    }
-
-    /// Whether `node` becomes the unit's standby once it no longer serves it.
-    fn may_be_standby(&self, node: NodeId, capacity: &Capacity) -> bool {
-        self.history.load.searched_bytes >= MIN_STANDBY_BYTES
-            && self.find_oldest_searcher(capacity) == Some(node)
     }
 
     /// Adds `sign` times the unit's demand to its searchers.
@@ -168,7 +164,7 @@ impl Unit<'_> {
         for &Replica { node, state } in &self.replicas {
             if matches!(state, Loading | Serving) {
                 capacity.add_demand(node, demand, sign);
-            } else if self.may_be_standby(node, capacity) {
+            } else if self.find_oldest_searcher(capacity) == Some(node) {
                 capacity.add_demand(node, demand.compute_standby_demand(), sign);
             }
         }
@@ -262,7 +258,7 @@ impl Unit<'_> {
         }
     }
 
-    /// Lets `Loading` replicas serve when they are due, and then ends the `Draining` ones.
+    /// Lets `Loading` replicas serve when they are due. Then, of the others, only the standby remains.
     fn advance_states(
         &mut self,
         capacity: &Capacity,
@@ -283,22 +279,19 @@ impl Unit<'_> {
                 replica.state = Serving;
             }
         }
-        if self.count_replicas(Loading) == 0 && self.count_replicas(Draining) > 0 {
-            let draining = self.replicas.iter().filter(|replica| replica.state == Draining);
-            if let Some(node) =
-                draining.map(|replica| replica.node).find(|node| self.may_be_standby(*node, capacity))
-            {
-                self.set_state(node, Standby);
-            }
-            self.replicas.retain(|replica| replica.state != Draining);
+        if self.count_replicas(Standby) == 0 {
+            self.history.standby_time = now;
         }
-    }
-
-    /// Removes each standby that is not the oldest searcher, or lacks the room.
-    fn remove_standbys(&mut self, capacity: &Capacity) {
-        let retained_node = (self.find_oldest_searcher(capacity))
-            .filter(|node| capacity.has_standby_room(*node, self.history.compute_demand(1)));
-        self.replicas.retain(|replica| replica.state != Standby || Some(replica.node) == retained_node);
+        if self.count_replicas(Loading) == 0 && self.replicas.iter().any(|replica| replica.state != Serving) {
+            let standby = self
+                .find_oldest_searcher(capacity)
+                .filter(|_| now - self.history.standby_time < STANDBY_LIFETIME);
+            self.replicas.retain(|replica| replica.state == Serving || Some(replica.node) == standby);
+            self.replicas
+                .iter_mut()
+                .filter(|replica| replica.state == Draining)
+                .for_each(|replica| replica.state = Standby);
+        }
     }
 }
 
@@ -356,7 +349,7 @@ impl ReplicaPlanner {
             units.push(unit);
         }
         capacity.update_memory_limit();
-        // The busiest units choose their searchers first, and lose their standbys last.
+        // The busiest units choose their searchers first.
         units.sort_by(|first, second| {
             second.history.load.busy_cores.total_cmp(&first.history.load.busy_cores)
         });
@@ -372,9 +365,6 @@ impl ReplicaPlanner {
                 may_change_zone = may_change_zone && !move_replica_to_origin(unit, capacity);
                 unit.advance_states(capacity, is_loaded, now);
             });
-        }
-        for unit in units.iter_mut().rev().filter(|unit| unit.count_replicas(Standby) > 0) {
-            unit.update_replicas(&mut capacity, Unit::remove_standbys);
         }
         if may_rebalance {
             self.next_rebalance_time = now + PLAN_INTERVAL;
@@ -468,6 +458,7 @@ impl ReplicaPlanner {
                 entry_time: now,
                 request_time: now,
                 loading_time: now,
+                standby_time: now,
                 ..UnitHistory::default()
             });
             history.is_saturated = is_saturated;

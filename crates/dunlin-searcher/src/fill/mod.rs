@@ -31,7 +31,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
 
 use self::background::BackgroundBudget;
-pub(crate) use self::sources::MAX_SOURCE_LOAD_PERCENT;
 use self::sources::Source;
 use self::tree::FillTree;
 use crate::config::RECENT_SPAN;
@@ -130,7 +129,6 @@ pub(crate) enum FillCause {
     Prefetch,
     NewReplica,
     MovedReplica,
-    Standby,
     /// The segment's owner has served several fetches that lacked them.
     RepeatedFetch,
     /// The segment's home has served several searches that lacked them.
@@ -173,7 +171,6 @@ impl SegmentSource {
             "prefetch",
             "new_replica",
             "moved_replica",
-            "standby",
             "repeated_fetch",
             "repeated_search",
             "child",

@@ -30,7 +30,7 @@ const MAX_WINDOW_DURATION: Duration = Duration::from_millis(50);
 const MIN_HOME_HEDGE_DELAY: Duration = Duration::from_millis(15);
 const HOME_HEDGE_DELAY_PER_KIB: Duration = Duration::from_micros(60);
 /// A busier searcher is spared the loads that no search waits for.
-pub(crate) const MAX_SOURCE_LOAD_PERCENT: u8 = 50;
+const MAX_SOURCE_LOAD_PERCENT: u8 = 50;
 /// The next source is asked too if an owner has not answered after this time.
 const OWNER_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const OWNER_TIMEOUT: Duration = Duration::from_secs(3);

@@ -1,7 +1,7 @@
 //! The shape of the fill tree.
 //!
 //! The serving replicas of a unit form a tree with `FAN_IN` children per node, whose top reads the origin. The
-//! loading replicas form another below that top, and standbys are its children. Each segment orders the replicas
+//! loading replicas form another below that top. Each segment orders the replicas
 //! differently, so all of them send equally much.
 //!
 //! The top is in the owner's zone if any replica is. Each other zone has a subtree below it, so a chunk enters a zone once.
@@ -61,28 +61,26 @@ impl<'a> FillTree<'a> {
         let replicas = [
             self.topology.list_serving_replicas(unit),
             self.topology.list_replicas(unit, |state| state == ReplicaState::Loading).collect(),
-            self.topology.list_replicas(unit, |state| state == ReplicaState::Standby).collect(),
         ];
         let owner_zone = self.topology.state.get_shard_owner(segment.shard).map(|owner| &owner.zone);
-        let [serving, loading, standbys] = replicas.map(|mut members| {
+        let [serving, loading] = replicas.map(|mut members| {
             members.retain(|member| !self.peers.is_suspect(member.id));
             members.sort_unstable_by_key(|member| {
                 (Some(&member.zone) != owner_zone, mix_hashes(hash_segment(segment), member.id.0))
             });
             members
         });
-        select_position([&serving, &loading, &standbys], self.peers.membership.get_node_id())
+        select_position([&serving, &loading], self.peers.membership.get_node_id())
     }
 }
 
 /// Each list is in the order of the tree's levels.
-fn select_position([serving, loading, standbys]: [&[&Arc<Member>]; 3], node: NodeId) -> Option<TreePosition> {
-    let mut members = serving.iter().chain(loading).chain(standbys).enumerate();
+fn select_position([serving, loading]: [&[&Arc<Member>]; 2], node: NodeId) -> Option<TreePosition> {
+    let mut members = serving.iter().chain(loading).enumerate();
     let (level, local) = members.find(|(_, member)| member.id == node).filter(|(level, _)| *level > 0)?;
     let predecessors = match level.checked_sub(serving.len()) {
         None => &serving[..level],
-        Some(rank) if rank < loading.len() => &loading[..rank],
-        Some(_) => &[],
+        Some(rank) => &loading[..rank],
     };
     let is_in_zone = |member: &&&Arc<Member>| member.zone == local.zone;
     let neighbors: Vec<_> = predecessors.iter().filter(is_in_zone).collect();
@@ -107,7 +105,7 @@ mod tests {
         };
         let members: Vec<_> = (0..30).map(create_member).collect();
         let members: Vec<_> = members.iter().collect();
-        let lists = [&members[..20], &members[20..27], &members[27..]];
+        let lists = [&members[..20], &members[20..]];
         assert!(select_position(lists, NodeId(0)).is_none());
         for member in &members[1..] {
             let TreePosition { level, parent } = select_position(lists, member.id).unwrap();

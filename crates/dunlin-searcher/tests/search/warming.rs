@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_cluster::ReplicaState::{Draining, Loading, Serving};
+use dunlin_cluster::ReplicaState::{Draining, Loading, Serving, Standby};
 use dunlin_core::Timestamp;
 use dunlin_protocol::IndexMetadata;
 use dunlin_searcher::SearcherConfig;
@@ -98,4 +98,38 @@ async fn segment_of_a_few_chunks_needs_its_owner_no_more_once_it_is_warmed() {
     let owner = cluster.owner.lock();
     assert!(owner.cached_segments.values().all(|bytes| bytes.len() < 1 << 20));
     assert_eq!((owner.served_bytes, owner.row_request_count), (served_bytes, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_keeps_its_columns_while_its_cache_turns_over() {
+    for is_standby in [true, false] {
+        let config = SearcherConfig { min_distributed_segment_rows: u32::MAX, ..SearcherConfig::default() };
+        let mut cluster = TestCluster::start(0, config).await;
+        cluster.cache_bytes = 3 << 20;
+        cluster.add_searchers(2).await;
+        let indexes = [1, 2, 3, 4].map(|number| create_index(number, &[1]));
+        cluster.next_timestamp = cluster.environment.get_wall_time() - 50 * MINUTE;
+        for index in &indexes {
+            cluster.assign_replicas(index, [(0, Serving)]);
+            cluster.add_segment(index, 1, 110_000, Residence::StoreOnly).await;
+        }
+        let search_index = async |cluster: &TestCluster, index| {
+            let mut call = create_call(&[index]);
+            call.request.size = 0;
+            cluster.client.search(call).await.unwrap();
+            cluster.sleep_millis(30_000).await;
+        };
+        let [index, other_indexes @ ..] = &indexes;
+        search_index(&cluster, index).await;
+        cluster.assign_replicas(index, [(1, Serving)].into_iter().chain(is_standby.then_some((0, Standby))));
+        cluster.sleep_millis(400_000).await;
+        for other_index in other_indexes {
+            search_index(&cluster, other_index).await;
+        }
+        search_index(&cluster, index).await;
+        cluster.assign_replicas(index, [(1, Draining), (0, Loading)]);
+        cluster.sleep_millis(3_000).await;
+        let copied_bytes = cluster.list_statuses(|status| status.bytes_from_peers)[0];
+        assert_eq!(copied_bytes == 0, is_standby, "{copied_bytes} bytes");
+    }
 }

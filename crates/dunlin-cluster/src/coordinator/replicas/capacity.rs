@@ -248,19 +248,13 @@ impl Capacity {
         })
     }
 
-    /// Whether the caches of `node` hold all its searched bytes with those of `added`. Its homes give way to a standby.
-    pub fn has_standby_room(&self, node: NodeId, added: Demand) -> bool {
-        self.get_searcher(node).is_some_and(|searcher| {
-            searcher.demand.searched_bytes + searcher.demand.standby_bytes + added.searched_bytes
-                <= MIN_MEMORY_LIMIT * searcher.memory_bytes + searcher.disk_bytes
-        })
-    }
-
-    /// The memory that `node` gains if its replica with `demand` moves.
-    pub fn compute_freed_bytes(&self, node: NodeId, demand: Demand, may_be_standby: bool) -> f32 {
+    /// The memory that `node` gains if its replica with `demand` moves. A standby keeps the searched bytes, unless those of
+    /// the active replicas fill the cache.
+    pub fn compute_freed_bytes(&self, node: NodeId, demand: Demand, becomes_standby: bool) -> f32 {
         let Some(searcher) = self.get_searcher(node) else { return 0.0 };
-        let is_standby = may_be_standby && self.has_standby_room(node, Demand::default());
-        let standby = if is_standby { demand.compute_standby_demand() } else { Demand::default() };
+        let has_room = searcher.demand.searched_bytes <= MIN_MEMORY_LIMIT * searcher.memory_bytes;
+        let standby =
+            if becomes_standby && has_room { demand.compute_standby_demand() } else { Demand::default() };
         searcher.count_memory_bytes(demand) - searcher.count_memory_bytes(standby)
     }
 

@@ -15,8 +15,8 @@ use super::{MAX_COPIED_BYTES_PER_BUSY_CORE, PLAN_INTERVAL, Unit};
 use crate::ReplicaState::{Draining, Serving};
 use crate::ZoneId;
 
-/// About 40% of a core.
-const TRANSFERRED_BYTES_PER_CORE_SECOND: f32 = 30e6;
+/// Of working sets. The source sends about half of a home's, which takes 40% of a core.
+const TRANSFERRED_BYTES_PER_CORE_SECOND: f32 = 90e6;
 /// What a move costs besides its bytes, in bytes: cold results, views and footers.
 const MOVE_OVERHEAD_BYTES: f32 = 1e6;
 
@@ -55,7 +55,7 @@ impl MovePlanner {
                             2.0 * capacity.compute_freed_bytes(
                                 node,
                                 demand,
-                                unit.may_be_standby(node, capacity),
+                                unit.find_oldest_searcher(capacity) == Some(node),
                             )
                         }
                     };
@@ -113,8 +113,7 @@ impl MovePlanner {
         let Some(target) = target else { return false };
         unit.start_loading(target);
         let bytes_per_second = TRANSFERRED_BYTES_PER_CORE_SECOND * capacity.get_mean_core_count();
-        let duration =
-            Duration::from_secs_f32((demand.searched_bytes + MOVE_OVERHEAD_BYTES) / bytes_per_second);
+        let duration = Duration::from_secs_f32((demand.bytes + MOVE_OVERHEAD_BYTES) / bytes_per_second);
         for node in [source, target] {
             let end_time = self.transfer_end_times.entry(node).or_insert(now);
             *end_time = *end_time + duration;

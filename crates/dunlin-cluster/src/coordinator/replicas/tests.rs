@@ -210,6 +210,14 @@ fn oldest_searchers_stay_standbys_and_scale_in_loads_on_no_other_searcher() {
 }
 
 #[test]
+fn standbys_expire_in_a_tier_that_stays_large() {
+    let mut tier = Tier::start(vec![0.04; 40]);
+    tier.add_searchers(26);
+    tier.run_seconds(STANDBY_LIFETIME.as_secs() as u32 + 60);
+    assert_eq!([Serving, Standby].map(|state| tier.count_replicas(state)), [40, 0]);
+}
+
+#[test]
 fn replica_moves_only_for_a_lasting_load_that_repays_its_bytes() {
     for (working_set_bytes, seconds, is_moved) in
         [(20_000_000, 4, false), (20_000_000, 60, true), (150_000_000, 60, false)]
@@ -266,17 +274,18 @@ fn scale_in_moves_each_unit_once() {
 }
 
 #[test]
-fn searchers_keep_bytes_by_their_own_capacity_and_scale_in_refills_them_evenly() {
+fn searchers_keep_bytes_by_their_own_capacity_and_take_their_units_back() {
     let mut tier = Tier::start(vec![0.001; 80]);
     (tier.working_set_bytes, tier.extra_cache_bytes) = (130_000_000, 2_000_000_000);
+    let table = tier.table.clone();
     tier.add_searchers(12);
     tier.run_seconds(60);
-    assert_eq!(tier.table.count_replicas(NodeId(0)), 16);
+    assert_eq!(tier.count_served_units(0), 16);
     for number in (4..16).rev() {
         tier.get_member(number).status = MemberStatus::Draining;
         tier.run_seconds(2);
     }
-    assert_eq!([0, 1, 2, 3].map(|node| tier.count_served_units(node)), [20; 4]);
+    assert_eq!(tier.table, table);
 }
 
 #[test]
@@ -324,7 +333,7 @@ fn overloaded_zone_sheds_replicas_and_does_not_take_them_back() {
     tier.shard_owners.fill(Some(NodeId(0)));
     tier.run_seconds(120);
     let table = tier.table.clone();
-    assert!(tier.members.keys().all(|node| table.count_replicas(*node) <= 4), "{table:?}");
+    assert!(tier.members.keys().all(|node| tier.count_served_units(node.0) <= 4), "{table:?}");
     tier.run_seconds(60);
     assert_eq!(tier.table, table);
 }
