@@ -33,3 +33,23 @@ The slow searches were now of the largest index, whose replicas served before th
 ## Multi-day searches
 
 At `tenth` their p99 was 268 to 467 ms in three runs, against 892 ms in the one run of d45b8ef. On one busy machine, side by side, it was 222 ms against 290. A second such pair was starved of CPU and failed requests on both sides.
+
+## Idle time, weighted by size
+
+`quick_cache` treated every chunk alike, and could not tell whether a load would evict something better. So warming kept its own estimate of free memory, and touched its chunks every 4 s.
+Searches read a chunk of over 120 KiB about a sixth as often as a smaller one (`cache-warming.md`), and either miss makes a search slow.
+
+| Option | Verdict |
+|---|---|
+| Decayed use counts | Not built. A cache that is full of often used chunks would evict each new segment before its second use. |
+| A fixed number of minutes that a large chunk counts as older | Not built. The groups of the newest hits would never stay, however often they are fetched. |
+| A queue for each size class, and the longest idle time multiplied by 1, 4 or 8 | Chosen. It needs no time constant, and anything in constant use stays. |
+
+The same figure admits loads that no search waits for: a chunk is loaded if the next victim has been idle for longer than the chunk is expected to be. That is twice the interval of its misses for a copy, 40 s for a warmed
+aged segment, and 100 s for one that its owner still has. A chunk of an old segment has a factor of 64 until its second use, which keeps the resistance to scans.
+
+**What failed.** That factor evicted old chunks within seconds on a full searcher, so multi-day searches 10 s apart never had a hit: 764 MB of them were loaded again, against 411 before. The tier now remembers the keys of the latest
+such evictions. A later run, with 1,400 indexes instead of 100, loaded 26 MB again.
+
+Evicting the indexes that are idle for a quarter of the chunks' time was built, and dropped without a run: `column-indexes.md` now limits them by their own use.
+In a profile of random hits on 60,000 chunks, the look-up and the queues took 13% of the samples, and `quick_cache`'s look-up in the same process 17%.

@@ -128,3 +128,53 @@ Latency is within the noise. Warming loads a third more bytes.
 - A home timeout of 100 ms made a search that met a paused searcher take 340 ms, and one of 50 ms delayed the next search too. The hedge's delay now grows from 15 ms with the batch.
 - A new searcher's start is unchanged, at 0.7 to 1.2 s for the slowest of 19. By the code, it waits for three store requests in sequence: the leader record, the leader's renewal, and the record again. They prove that
   both use one bucket, so they stay.
+
+## Small chunks first
+
+### What a trace showed
+
+At `tenth`, 5e830a66 still warmed 170 to 320 MB/s on the plateau, and its 20 first searchers had 1.6 to 2.1 GB each for chunks, against an hour of 3.15 GB each.
+A temporary patch logged every load, miss and read of a chunk in `tests/scale/run_surge_namespaces.py --profile smoke`: 100 indexes, an hour of 3.9 GB, and 4 to 30 searchers of 824 MB.
+
+| MB loaded in one run of 5e830a66 | First load in the tier | Further copy | Again after an eviction | Of all those, never read |
+|---|--:|--:|--:|--:|
+| Searches and fetches | 2,096 | 1,169 | 740 | 159 |
+| Warming | 1,462 | 695 | 267 | 485 |
+| Moved and new replicas | 0 | 2,006 | 1,069 | 714 |
+| Standbys | 0 | 3,027 | 0 | 2,562 |
+| Repeated misses, prefetches and children | 472 | 738 | 225 | 212 |
+
+**Wrong guesses.** Warming was a sixth of the bytes, not most, and four fifths of it were read or sent on. Eviction cycles were rare before scale-in, which had 78% of the repeated loads. Copies for placement were the largest cause.
+Searches also read more than the 35 bytes per row that had been assumed: two thirds of the loaded bytes of large segments, at some time. But how often they read a chunk follows its size:
+
+| Chunk, KiB | To 64 | To 112 | To 128 | To 200 | Larger |
+|---|--:|--:|--:|--:|--:|
+| Share of the warmed segments' bytes, % | 29 | 30 | 3 | 21 | 16 |
+| Intervals of 10 s with a read by a search, as % of the segment's most read chunk's | 19 to 47 | 25 to 30 | 10 | 4 to 7 | 1 to 2 |
+
+A column of under four bytes per row is a code or a number, and a larger one holds identifiers or the variable parts of texts. So the size tells what to load, without any knowledge of fields or searches.
+
+### Changes
+
+| Change | What it replaced |
+|---|---|
+| A home loads the chunks of up to 120 KiB of all its segments, and then the others at 5 MB/s per core, two reads at a time. | Whole segments at 120 MB/s, so a small tier warmed the identifiers of some segments and no column of the others |
+| It loads only what the cache would keep until the next use (`cache-eviction.md`). | A share of 60%, and an estimate of spare memory that left out ranges |
+| The searcher that runs a segment reports it, once a minute. Mostly it is the home itself. | Every root did, every 20 s: 0.75 calls per search at `tenth` |
+| A moved home copies its small chunks from the old one, if it has room. | Aged segments whole |
+| Misses that a home or an owner has served are counted by chunk. | By segment, so each third look-up copied an identifier column that no other needed |
+| Segments are warmed from 256 KiB on. | From 1 MiB. On the plateau 4% of the searches waited for a further column of a smaller one, and as many for its rows. |
+
+One run each. The second also has the smaller shard units of `unit-sizes.md` and the new eviction, and lacks the last row above and the limit of two reads, so **no change has a figure of its own**.
+
+| | 5e830a66 | After |
+|---|--:|--:|
+| Recent bytes that searches and fetches waited for, MB: ramp; plateau; scale-in | 749; 72; 262 | 141; 35; 126 |
+| Their rounds of over 100 ms, likewise | 53; 5; 41 | 8; 0; 8 |
+| Warmed bytes; of those loaded again after an eviction, MB | 2,424; 267 | 1,895; 73 |
+| Surge p99; worst window, ms | 88; 1,036 | 56; 228 |
+| Searches that timed out from empty caches | 1 | 16 |
+
+The timeouts waited for owners, which then still queued reads. With owners that decline them, a run on 1,400 indexes had none.
+
+Not built: warming on only one replica of a home, since fetches would lose their hedge; and pacing the sender of a move, which the planner does.

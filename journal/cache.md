@@ -9,7 +9,7 @@ simulation, must cost almost nothing in 1,500 idle processes, and must survive a
 
 `foyer` has both tiers, but starts with 16 MiB write buffers and does its own I/O, which a simulation cannot replace. We use
 `quick_cache` for memory, with a fixed hasher and a shard count that depends on capacity instead of the machine, and our own disk tier.
-A test runs 5,000 random operations and faults twice per seed and compares the statistics.
+Our own memory tier has since replaced it for chunks (`cache-eviction.md`). A test runs 5,000 random operations and faults twice per seed and compares the statistics.
 
 Its built-in merging of misses is not used. When a load fails, the next waiter loads again, so 100 waiters on a missing object would
 take 100 store round trips in series. Ours passes the error to all of them, and hands over the load only on cancellation.
@@ -25,7 +25,7 @@ The index and the checksums (CRC-32 per 16 KiB) live in memory, so the tier star
 misplaced writes fail the checksum too. The price is a cold cache after every restart. One task writes and deletes, deletions first,
 which makes the bound hard. A queued entry is readable, so an indexer never has a gap between building a segment and serving it.
 
-The memory tier copies what it is given. A chunk is usually a slice of a larger response, which would otherwise stay allocated without
+A chunk that is a slice of a larger response is copied, since that would otherwise stay allocated without
 being counted. Removal from memory is batched each second, because it scans the whole table.
 
 ## Measurements

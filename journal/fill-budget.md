@@ -40,3 +40,21 @@ after each. Pacing remains only where nobody waits, in the loading of replacemen
 
 A separate tenth of the cache for old chunks was planned and not built. `quick_cache` already resists scans: after a scan of ten times the capacity, all of 800 chunks that
 had been used twice remained. A test keeps that true. A recent chunk that no search has used since it was loaded has no such protection.
+
+## One budget for the loads that nobody waits for
+
+Warming had its own rate, permits and pauses, beside two pacers for copies, so together they could take over 200 MB/s of a one-core searcher. Now a batch holds back all batches of the same or a lower priority for the time of its bytes:
+moves at 120 MB/s per core, other copies at 60, a home's small chunks at 40 and its large ones at 5. It has no measurement of its own.
+
+A replica also asks the owner if its parent in the fill tree has not sent fresh chunks after 15 ms, within the budget of hedged reads. In a test with a stalled parent, the search takes under 50 ms. It had to wait 120 ms for the probes.
+
+## The cost of a byte
+
+**Wrong guess:** that copies were much of the 14 ns that a received byte costs at `tenth`. In a profile of four searchers with empty caches on one machine, all copying had 9% of the samples, system calls 15%, page faults 13%,
+and decryption, checksums and decompression 3% together. The rest was searches and the builds of derived data.
+
+| Attempt | Result |
+|---|---|
+| Encode a large response in place, and cache a received chunk without a further copy | Encoding, decoding and keeping batches of 1.3 MB: 0.35 to 0.48 ns per byte before, and 0.29 to 0.35 after, in four alternations. Kept. |
+| Huge pages for new memory | The first write of 600 MB cost 2.3 and 2.5 ns per byte, with stalls of up to 10 ms, against 0.33 with small pages. Probably the virtual machine's host had to supply those pages. Not built. |
+| Populating each chunk's pages with one system call | 0.33 ns per byte, as without it. |
