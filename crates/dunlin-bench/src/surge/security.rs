@@ -29,7 +29,8 @@ pub async fn create_client(options: &SurgeOptions, node_address: &str) -> Result
         client = client.with_tls(path)?;
     }
     let Some(secret) = &options.local.node_secret else { return Ok(client) };
-    let indexes = json!([{"names": [format!("{}*", options.index_prefix)], "privileges": ["read", "write"]}]);
+    let privileges = ["read", "write", "admin"];
+    let indexes = json!([{"names": [format!("{}*", options.index_prefix)], "privileges": privileges}]);
     let body =
         json!({"name": "surge", "role_descriptors": {"surge": {"cluster": ["monitor"], "indices": indexes}}});
     let request = Request::new(Method::POST, "/_security/api_key", body.to_string());
