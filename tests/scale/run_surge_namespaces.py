@@ -44,6 +44,7 @@ def parse_options() -> argparse.Namespace:
     add_option("--searcher-count", type=int, default=4)
     add_option("--surge-searcher-count", type=int, default=26)
     add_option("--link-megabytes", type=int, default=60, help="per second and direction")
+    add_option("--read-limit", type=int, default=70, help="store reads per second and prefix; tenth has 550")
     add_option("--time-scale", type=float, default=0.5)
     add_option("--bench-args", default="")
     return parser.parse_args()
@@ -118,7 +119,7 @@ def list_machine_arguments(options: argparse.Namespace, counts: list[int]) -> li
         f"--time-scale={options.time_scale}",
         f"--setup-scale={SETUP_SCALE}",
         f"--search-rate={options.search_rate}",
-        "--blob-args=--profile=cloud --read-limit=550 --write-limit=350",
+        f"--blob-args=--profile=cloud --read-limit={options.read_limit} --write-limit=350",
         f"--indexer-args=--memory-cache-mb=128 --disk-cache-mb={hour_mb / options.indexer_count:.0f}",
         f"--searcher-args=--memory-cache-mb={hour_mb / options.searcher_count:.0f} --disk-cache-mb=0",
         f"--bench-args={bench_arguments} --preload-lines={options.preload_lines}",
