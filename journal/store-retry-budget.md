@@ -43,4 +43,7 @@ The command of `slow-prefixes.md` with `--disturbance narrow-store`, after the l
 | With a budget for hedges of heads (seed 0) | 934 | 34.8 | 1,516 |
 | And the growing age | 605; 593 | 31.3; 31.8 | 1,338; 1,223 |
 
+The copies of heads had been left out, although they are as large and share the heads' prefix. At full size its store once had 4,296 uploads in progress. They now share that budget:
+32 copies to a store that never answers make 85 attempts in a minute instead of 384 (virtual time). That run has not been repeated, and a head is as large as before.
+
 Bulks still failed until about 20 s after the store had recovered. `upload-priorities.md` continues from there.

@@ -47,6 +47,7 @@ pub const PART_BYTES: u64 = 8 << 20;
 pub const COORDINATOR_KEY: &str = "meta/coordinator";
 /// The list prefix of all shard heads.
 pub const HEADS_PREFIX: &str = "meta/shards/";
+pub(crate) const HEAD_COPIES_PREFIX: &str = "meta/head-copies/";
 pub const CLAIMS_PREFIX: &str = "meta/claims/";
 pub const CLOCK_KEY: &str = "meta/clock";
 pub const STORE_ID_KEY: &str = "meta/store-id";
@@ -77,7 +78,7 @@ pub fn format_head_key(shard: ShardId) -> String {
 }
 
 pub fn format_head_copy_prefix(shard: ShardId) -> String {
-    format!("meta/head-copies/{:05}/", shard.0)
+    format!("{HEAD_COPIES_PREFIX}{:05}/", shard.0)
 }
 
 pub fn format_head_copy_key(shard: ShardId, swap_count: u64) -> String {

@@ -14,7 +14,7 @@ use prometheus_client::metrics::counter::Counter;
 
 use crate::budget::ReadBudget;
 use crate::latency::LatencyTracker;
-use crate::layout::{DATA_PREFIX_COUNT, HEADS_PREFIX, parse_data_prefix};
+use crate::layout::{DATA_PREFIX_COUNT, HEAD_COPIES_PREFIX, HEADS_PREFIX, parse_data_prefix};
 use crate::retry_budget::RetryBudget;
 use crate::{BackendError, BackendResult, KeySelection, StoreBackend};
 
@@ -118,14 +118,15 @@ impl Retrier {
         }
     }
 
-    /// A failed swap is always repeated. Hedges of a head are budgeted, since its body competes with the log.
+    /// A failed swap is always repeated. Hedges of a head or its copy are budgeted, since its body competes with the log.
     pub(crate) fn create_swap_plan<'a>(
         &'a self,
         key: &str,
         latency: &'a LatencyTracker,
         byte_count: u64,
     ) -> RetryPlan<'a> {
-        let retry_budget = key.starts_with(HEADS_PREFIX).then_some(&self.head_hedge_budget);
+        let retry_budget = (key.starts_with(HEADS_PREFIX) || key.starts_with(HEAD_COPIES_PREFIX))
+            .then_some(&self.head_hedge_budget);
         RetryPlan { retry_budget, has_exempt_retries: true, ..self.create_plan(key, latency, byte_count) }
     }
 

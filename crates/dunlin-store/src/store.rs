@@ -359,7 +359,10 @@ impl Store {
 
     async fn send_put(&self, key: &str, body: Vec<Bytes>, max_throttled_count: u32) -> Result<()> {
         let Inner { backend, retrier, write_latency, .. } = &*self.0;
-        let mut plan = retrier.create_plan(key, write_latency, count_bytes(&body));
+        let mut plan = match key.starts_with(crate::layout::HEAD_COPIES_PREFIX) {
+            true => retrier.create_swap_plan(key, write_latency, count_bytes(&body)),
+            false => retrier.create_plan(key, write_latency, count_bytes(&body)),
+        };
         plan.max_throttled_count = max_throttled_count;
         plan.is_data_upload = crate::layout::parse_data_prefix(key).is_some();
         let result =

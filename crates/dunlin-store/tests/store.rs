@@ -241,6 +241,17 @@ async fn repeats_in_a_data_prefix_are_a_tenth_of_first_attempts() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn head_copies_are_rarely_repeated_on_a_saturated_store() {
+    let (store, backend) = create_store((0..1_000).map(|_| Fault::Hang));
+    let keys = Vec::from_iter((0..8).map(|shard| format_head_copy_key(ShardId(shard), 1)));
+    for _ in 0..4 {
+        join_all(keys.iter().map(|key| store.put_object(key, vec![vec![0; 73_000].into()]))).await;
+    }
+    let attempt_count = 1_000 - backend.faults.lock().len();
+    assert!(attempt_count <= 32 * 3, "attempt_count={attempt_count}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn requests_that_failed_in_an_outage_are_all_retried_after_it() {
     let (store, backend) = create_store((0..1_000).map(|_| Fault::Fail(BackendError::Throttled)));
     let end_outage = async {
