@@ -101,7 +101,7 @@ impl Default for IndexerConfig {
             max_build_bytes: 640 << 20,
             max_fresh_bytes: 192 << 20,
             max_resident_bytes: 192 << 20,
-            served_bytes_per_core_second: 32 << 20,
+            served_bytes_per_core_second: 48 << 20,
             background_bytes_per_core_second: 6 << 20,
             admission_timeout: limits::ADMISSION_TIMEOUT,
             max_id_hash_bytes: 512 << 20,

@@ -1,7 +1,7 @@
 //! Sends chunks to searchers, from the CPU and bandwidth that the node's writes leave. See `journal/owner-capacity.md`.
 //!
 //! Invariants: no request is delayed. Chunks without another source are always sent. Those that the store has are sent
-//! from the remainder of a byte budget, small requests first, and are otherwise declined.
+//! from the remainder of a byte budget, small reads first, and are otherwise declined.
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
@@ -16,7 +16,7 @@ use super::{SegmentStorage, rows};
 
 /// Bytes that are being read from disk. It bounds memory when the disk is slow.
 const MAX_PENDING_BYTES: usize = 64 << 20;
-/// What a request, and each of its disk reads, costs beyond its bytes.
+/// What a disk read costs beyond its bytes.
 const OVERHEAD_BYTES: u64 = 8 << 10;
 /// Chunks at most this far apart share a disk read.
 const MAX_GAP_BYTES: u64 = 16 << 10;
@@ -24,14 +24,14 @@ const MAX_GAP_BYTES: u64 = 16 << 10;
 const MAX_NEW_SEGMENT_BYTES: u64 = 256 << 10;
 /// The budget holds the bytes of this period.
 const BURST_PERIOD: Duration = Duration::from_millis(250);
-/// A request needs this multiple of its bytes in the budget, or half of a full one. Large requests therefore leave a
-/// reserve to small ones, each of which spares a search the same latency of the store.
+/// A read needs this multiple of its bytes in the budget, or half of a full one. Large reads therefore leave a reserve
+/// to small ones, each of which saves the same latency, and the same share of the store's request limit.
 const RESERVE_FACTOR: f64 = 8.0;
 const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(25);
+const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(50);
 /// In each interval, the rate's share of the configured one is multiplied by the first or raised by the second.
-const SHARE_DECREASE_FACTOR: f64 = 0.8;
-const SHARE_INCREMENT: f64 = 0.02;
+const SHARE_DECREASE_FACTOR: f64 = 0.9;
+const SHARE_INCREMENT: f64 = 0.03;
 const MIN_SHARE: f64 = 0.25;
 
 /// A token bucket.
@@ -56,7 +56,7 @@ impl ServingBudget {
         if is_optional && self.available_bytes < (byte_count * RESERVE_FACTOR).min(capacity / 2.0) {
             return false;
         }
-        // A burst of fresh bytes leaves no debt, which would decline small requests long after it has been sent.
+        // A burst of fresh bytes leaves no debt, which would decline small reads long after it has been sent.
         let min_bytes = if is_optional { f64::NEG_INFINITY } else { self.available_bytes.min(0.0) };
         self.available_bytes = min_bytes.max(self.available_bytes - byte_count);
         true
@@ -77,18 +77,35 @@ impl SegmentStorage {
     /// Never reads the store.
     pub(crate) async fn serve_chunks(&self, request: &ReadChunksRequest) -> Vec<Option<Bytes>> {
         let &ReadChunksRequest { ref chunks, is_stored } = request;
-        let read_count = group_adjacent_chunks(chunks).count() as u64;
-        let byte_count: u64 = chunks.iter().map(|(_, chunk)| u64::from(chunk.length)).sum();
-        let cost = (byte_count + (1 + read_count) * OVERHEAD_BYTES).min(MAX_PENDING_BYTES as u64);
-        let now = self.environment.get_monotonic_time();
         let has_disk_capacity = self.pending_bytes.get_bytes() <= MAX_PENDING_BYTES;
-        if is_stored && !has_disk_capacity || !self.serving_budget.lock().take_bytes(cost, is_stored, now) {
-            return vec![None; chunks.len()];
-        }
-        if !has_disk_capacity {
+        if !has_disk_capacity && !is_stored {
             return chunks.iter().map(|&(segment, chunk)| self.resident.get_chunk(segment, chunk)).collect();
         }
-        let _reservation = self.pending_bytes.reserve_bytes(cost as usize);
+        let now = self.environment.get_monotonic_time();
+        // Each group that is declined costs its caller a request to the store.
+        let (mut reads, mut reserved_bytes) = (Vec::new(), 0);
+        for group in group_adjacent_chunks(chunks) {
+            let byte_count: u64 = group.iter().map(|(_, chunk)| u64::from(chunk.length)).sum();
+            let cost = (byte_count + OVERHEAD_BYTES).min(MAX_PENDING_BYTES as u64);
+            let is_accepted =
+                has_disk_capacity && self.serving_budget.lock().take_bytes(cost, is_stored, now);
+            reserved_bytes += if is_accepted { cost as usize } else { 0 };
+            reads.push(async move {
+                match is_accepted {
+                    true => self.read_served_chunks(group, is_stored).await,
+                    false => vec![None; group.len()],
+                }
+            });
+        }
+        let _reservation = self.pending_bytes.reserve_bytes(reserved_bytes);
+        join_all(reads).await.into_iter().flatten().collect()
+    }
+
+    async fn read_served_chunks(
+        &self,
+        chunks: &[(SegmentId, ChunkRange)],
+        is_stored: bool,
+    ) -> Vec<Option<Bytes>> {
         let read_remaining_chunk = |(bytes, &(segment, chunk)): (Option<Bytes>, &_)| async move {
             match bytes {
                 None => self.read_from_previous_owner(segment, chunk, is_stored).await,

@@ -169,6 +169,23 @@ async fn declines_only_stored_chunks_and_delays_none() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn busy_owner_declines_only_the_large_reads_of_a_request() {
+    let config = IndexerConfig { served_bytes_per_core_second: 1_000_000, ..IndexerConfig::default() };
+    let (cluster, index) = (Cluster::start(4, 1, config).await, create_index(1, 1));
+    cluster.write_documents(&index, &create_lines(0..1_000)).await;
+    let view = cluster.get_view(&create_view_request(&index, ViewRequirement::Committed)).await;
+    let id = get_full_list(&view)[0].summary.id;
+    let create_chunk = |length| (id, dunlin_core::ChunkRange { offset: 0, length });
+    // The first read takes half of the budget, although it lies outside the segment.
+    let chunks = [300_000, 100, 300_000, 100, 100].map(create_chunk).to_vec();
+    for _ in 0..2 {
+        let request = ReadChunksRequest { chunks: chunks.clone(), is_stored: true };
+        let results = cluster.call_node(0, &request).await.unwrap().value;
+        assert_eq!(Vec::from_iter(results.iter().map(Option::is_some)), [false, true, false, true, true]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn writes_and_views_continue_without_any_one_log_prefix() {
     for prefix in dunlin_store::layout::list_log_prefixes() {
         let (cluster, index) = (Cluster::start(5, 2, IndexerConfig::default()).await, create_index(1, 1));
