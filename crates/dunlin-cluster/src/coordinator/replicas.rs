@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use dunlin_core::{HashMap, MonotonicTime, NodeId, Timestamp};
 
-use self::capacity::{Capacity, Demand};
+use self::capacity::{Capacity, Demand, SATURATED_SHARE};
 use self::moves::MovePlanner;
 use self::zones::{choose_zone, list_shard_zones, move_replica_to_origin};
 use crate::ReplicaState::{Draining, Loading, Serving, Standby};
@@ -37,28 +37,28 @@ const SCALE_IN_SETTLING_TIME: Duration = Duration::from_secs(20);
 const ENTRY_PERIOD: Duration = Duration::from_millis(1_500);
 const REPORT_LIFETIME: Duration = Duration::from_secs(3);
 /// The time constant of the load that adds replicas.
-const LOAD_WINDOW: Duration = Duration::from_secs(5);
+const LOAD_WINDOW: Duration = Duration::from_secs(8);
 /// The time constant of the load that moves replicas.
 const SUSTAINED_LOAD_WINDOW: Duration = Duration::from_secs(20);
 /// The time constant with which a unit's highest replica count and size decay. A new replica reports only what it has
 /// read, and a burst of load would otherwise copy the unit each time.
-const PEAK_WINDOW: Duration = Duration::from_secs(60);
+const PEAK_WINDOW: Duration = Duration::from_secs(180);
 /// A unit keeps the replicas that this many times its load needs.
 const SHRINK_MARGIN: f32 = 1.3;
 /// From this many requests a second a unit has two replicas, so that a hedge has a warm target.
 const MIN_REPLICATED_RATE: f32 = 20.0;
 /// A search calls many slots or ranges and waits for the slowest. So from this rate those have an optional second replica,
 /// if it repays its bytes and the caches have room. They keep it down to a quarter of that load.
-const MIN_OPTIONAL_REPLICA_RATE: f32 = 2.0;
+const MIN_OPTIONAL_REPLICA_RATE: f32 = 5.0;
 /// A move for CPU or an optional replica needs a core of load for each such number of searched bytes. Copying and indexing
 /// those then costs what their searches do in about two minutes.
 const MAX_COPIED_BYTES_PER_BUSY_CORE: f32 = 4e9;
 /// After this time most of a standby's segments have left the last hour.
 const STANDBY_LIFETIME: Duration = Duration::from_secs(3_600);
 /// A unit is saturated if it needs over the first share of a searcher whose units together need over the second.
-const SATURATED_SHARES: [f32; 2] = [0.1, 0.6];
+const SATURATED_SHARES: [f32; 2] = [0.1, SATURATED_SHARE];
 /// A saturated unit's load is not smoothed if it has risen by this factor.
-const SURGE_FACTOR: f32 = 1.4;
+const SURGE_FACTOR: f32 = 2.0;
 /// A `Loading` replica serves after this time even if it has not reported that it is loaded.
 const LOADING_TIMEOUT: Duration = Duration::from_secs(30);
 /// The same for a saturated unit: a queue is worse than cache misses.
@@ -187,6 +187,11 @@ impl Unit<'_> {
         self.replicas.push(Replica { node, state: Loading });
     }
 
+    fn log_new_replica(&self, cause: &str) {
+        let (unit, count, load) = (self.key.0, self.list_active_nodes().count(), self.history.load);
+        tracing::info!(unit, cause, count, ?load, "started to load a replica");
+    }
+
     fn set_state(&mut self, node: NodeId, state: ReplicaState) {
         self.replicas
             .iter_mut()
@@ -238,6 +243,9 @@ impl Unit<'_> {
                 .or(standby);
             let Some(node) = node else { break };
             self.start_loading(node);
+        }
+        if self.list_active_nodes().count() > count && self.count_replicas(Draining) == 0 {
+            self.log_new_replica("load");
         }
         if count <= min_count || self.count_replicas(Loading) > 0 {
             return;

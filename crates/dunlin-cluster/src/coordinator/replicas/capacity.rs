@@ -14,7 +14,9 @@ use crate::{Member, Replica, ReplicaReport, Role, ZoneId};
 const MIN_SHARE_PER_REPLICA: f32 = 0.3;
 /// The CPU limit is twice the tier's mean utilization, within these shares of a searcher's cores.
 const CPU_LIMIT_RANGE: [f32; 2] = [0.1, 0.4];
-/// A cache is full above this share.
+/// Above this share of its cores a searcher's requests queue.
+pub(super) const SATURATED_SHARE: f32 = 0.6;
+/// The lowest limit on the working sets, as a share of the cache. Derived data takes the rest.
 const MIN_MEMORY_LIMIT: f32 = 0.7;
 /// Both limits are at least this many times the tier's mean.
 const IMBALANCE_FACTOR: f32 = 1.4;
@@ -27,6 +29,8 @@ const REPLICATED_CACHE_SHARE: f32 = 0.4;
 const MAX_DRAIN_PENALTY: f32 = 1.0;
 /// Nanoseconds. The penalty ends at this distance in join time, or at that of the most distant searcher.
 const MIN_JOIN_SPAN: u64 = 30_000_000_000;
+/// Nanoseconds. Searchers that join within this time belong to one scale-out.
+const MAX_SCALE_OUT_SPAN: Timestamp = 10_000_000_000;
 /// A searcher outside the preferred zone counts as having this much more pressure.
 const ZONE_PENALTY: f32 = 0.6;
 
@@ -71,6 +75,7 @@ struct SearcherLoad {
     memory_bytes: f32,
     disk_bytes: f32,
     join_number: u64,
+    join_time: Timestamp,
     zone: Option<ZoneId>,
     /// From 0 to `MAX_DRAIN_PENALTY`.
     penalty: f32,
@@ -101,6 +106,7 @@ pub(super) struct Capacity {
     /// The smallest memory cache.
     cache_bytes: f32,
     is_scaling_in: bool,
+    latest_join_time: Timestamp,
 }
 
 impl Capacity {
@@ -127,6 +133,7 @@ impl Capacity {
                 disk_bytes: disk_bytes as f32,
                 core_count: f32::from(member.core_count.max(1)),
                 join_number: member.join_number,
+                join_time: member.join_time,
                 zone: member.zone.compute_id(),
                 penalty: get_distance(member)
                     .map_or(0.0, |distance| MAX_DRAIN_PENALTY * (1.0 - distance as f32 / join_span as f32)),
@@ -145,6 +152,7 @@ impl Capacity {
             memory_limit: MIN_MEMORY_LIMIT,
             cache_bytes: min_capacities.0 as f32,
             is_scaling_in: drained_join_time.is_some(),
+            latest_join_time: searchers.iter().map(|searcher| searcher.join_time).max().unwrap_or(0),
             zones: searchers.iter().filter_map(|searcher| searcher.zone).collect(),
             indexes: searchers.iter().enumerate().map(|(index, searcher)| (searcher.node, index)).collect(),
             searchers,
@@ -242,9 +250,31 @@ impl Capacity {
             .is_some_and(|searcher| self.list_pressures(searcher, added)[0] <= RELIEVED_PRESSURE)
     }
 
+    /// Whether the working sets of the active replicas exceed the whole cache.
     pub fn is_full(&self, node: NodeId, added: Demand) -> bool {
-        self.get_searcher(node).is_none_or(|searcher| {
-            searcher.count_memory_bytes(added) > MIN_MEMORY_LIMIT * searcher.memory_bytes
+        self.get_searcher(node)
+            .is_none_or(|searcher| searcher.demand.bytes + added.bytes > searcher.memory_bytes)
+    }
+
+    /// Above 1, requests queue or the cache is full, whatever the tier's mean.
+    pub fn compute_saturation(&self, node: NodeId, resource: Resource) -> f32 {
+        self.get_searcher(node).map_or(0.0, |searcher| match resource {
+            Resource::Cpu => searcher.demand.sustained_cores / (SATURATED_SHARE * searcher.core_count),
+            Resource::Memory => searcher.demand.bytes / searcher.memory_bytes,
+        })
+    }
+
+    /// Whether `node` belongs to a later scale-out than `other`.
+    pub fn has_joined_later(&self, node: NodeId, other: NodeId) -> bool {
+        let searchers = self.get_searcher(node).zip(self.get_searcher(other));
+        searchers.is_some_and(|(first, second)| {
+            first.join_time.saturating_sub(second.join_time) > MAX_SCALE_OUT_SPAN
+        })
+    }
+
+    pub fn has_newer_searcher(&self, node: NodeId) -> bool {
+        self.get_searcher(node).is_some_and(|searcher| {
+            self.latest_join_time.saturating_sub(searcher.join_time) > MAX_SCALE_OUT_SPAN
         })
     }
 

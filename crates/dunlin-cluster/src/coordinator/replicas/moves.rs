@@ -1,7 +1,7 @@
 //! The transfers that nothing urgent requires: moves from overloaded searchers, and optional replicas.
 //!
-//! Invariants: a searcher starts to shed above its limit and stops well below it, and no target ends near the pressure of
-//! its source, so noise moves nothing. A move for CPU repays the cost of its bytes. A searcher sends and receives
+//! Invariants: a searcher above its limit sheds only to searchers that joined later, unless it is saturated. So noise never
+//! moves a replica back, or among the searchers of one scale-out. No target ends near the pressure of its source. A move for CPU repays the cost of its bytes. A searcher sends and receives
 //! these bytes at a bounded rate.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,8 +22,8 @@ const MOVE_OVERHEAD_BYTES: f32 = 1e6;
 
 #[derive(Default)]
 pub(super) struct MovePlanner {
-    /// Each has exceeded its limit, and has not fallen to `RELIEVED_PRESSURE` since.
-    shedding_searchers: BTreeSet<(NodeId, Resource)>,
+    /// Each has exceeded its limit, and has not fallen to `RELIEVED_PRESSURE` since. The value says the same of its saturation.
+    shedding_searchers: BTreeMap<(NodeId, Resource), bool>,
     /// When the transfers that each searcher has started are over, at the permitted rate.
     transfer_end_times: BTreeMap<NodeId, MonotonicTime>,
 }
@@ -32,13 +32,23 @@ impl MovePlanner {
     /// `units` descend by load, and `capacity` includes all of them.
     pub fn plan_moves(&mut self, units: &mut [Unit<'_>], capacity: &mut Capacity, now: MonotonicTime) {
         self.transfer_end_times.retain(|_, end_time| *end_time > now);
-        self.shedding_searchers.retain(|&(node, resource)| {
+        self.shedding_searchers.retain(|&(node, resource), is_saturated| {
+            *is_saturated &= capacity.compute_saturation(node, resource) > RELIEVED_PRESSURE;
             capacity.compute_sustained_pressure(node, resource) > RELIEVED_PRESSURE
         });
-        for node in capacity.list_searchers() {
-            let is_overloaded = |resource: &_| capacity.compute_sustained_pressure(node, *resource) > 1.0;
-            let resources = [Resource::Cpu, Resource::Memory].into_iter().filter(is_overloaded);
-            self.shedding_searchers.extend(resources.map(|resource| (node, resource)));
+        // A searcher whose saturated unit is being copied waits for that relief.
+        let copied_units = units.iter().filter(|unit| unit.history.is_saturated && unit.is_in_transition());
+        let relieved_nodes: BTreeSet<_> =
+            copied_units.flat_map(|unit| &unit.replicas).map(|replica| replica.node).collect();
+        for node in capacity.list_searchers().filter(|node| !relieved_nodes.contains(node)) {
+            for resource in [Resource::Cpu, Resource::Memory] {
+                let is_saturated = capacity.compute_saturation(node, resource) > 1.0;
+                if capacity.compute_sustained_pressure(node, resource) > 1.0
+                    && (is_saturated || capacity.has_newer_searcher(node))
+                {
+                    *self.shedding_searchers.entry((node, resource)).or_default() |= is_saturated;
+                }
+            }
         }
         // The relief for each copied byte, the source, the resource and the index of the unit.
         let mut candidates = Vec::new();
@@ -46,7 +56,7 @@ impl MovePlanner {
             let demand = unit.history.compute_demand(unit.count_replicas(Serving));
             let copied_bytes = demand.searched_bytes + MOVE_OVERHEAD_BYTES;
             for node in unit.list_active_nodes() {
-                for &(_, resource) in
+                for (&(_, resource), _) in
                     self.shedding_searchers.range((node, Resource::Cpu)..=(node, Resource::Memory))
                 {
                     let relief = match resource {
@@ -72,9 +82,17 @@ impl MovePlanner {
             if pressure > RELIEVED_PRESSURE && self.may_transfer(source, now) && !unit.is_in_transition() {
                 let placement =
                     (unit.history.compute_demand(unit.count_replicas(Serving)), capacity.get_zone(source));
+                let was_saturated = self.shedding_searchers[&(source, resource)]
+                    && capacity.compute_saturation(source, resource) > RELIEVED_PRESSURE;
                 unit.update_replicas(capacity, |unit, capacity| {
-                    if self.start_transfer(unit, (source, pressure), placement, capacity, now) {
+                    let is_eligible = |node| was_saturated || capacity.has_joined_later(node, source);
+                    if self.start_transfer(unit, (source, pressure), placement, is_eligible, capacity, now) {
                         unit.set_state(source, Draining);
+                        unit.log_new_replica(match (resource, was_saturated) {
+                            (Resource::Cpu, true) => "saturated CPU",
+                            (Resource::Memory, true) => "full cache",
+                            (_, false) => "scale-out",
+                        });
                     }
                 });
             }
@@ -86,8 +104,18 @@ impl MovePlanner {
             if let Some(source) = source.filter(|_| unit.merits_optional_replica(1.0)) {
                 unit.update_replicas(capacity, |unit, capacity| {
                     let placement = (unit.history.compute_demand(2), choose_zone(unit, capacity));
-                    !unit.has_full_searcher(capacity)
-                        && self.start_transfer(unit, (source, RELIEVED_PRESSURE), placement, capacity, now)
+                    if !unit.has_full_searcher(capacity)
+                        && self.start_transfer(
+                            unit,
+                            (source, RELIEVED_PRESSURE),
+                            placement,
+                            |_| true,
+                            capacity,
+                            now,
+                        )
+                    {
+                        unit.log_new_replica("hedges");
+                    }
                 });
             }
         }
@@ -104,12 +132,14 @@ impl MovePlanner {
         unit: &mut Unit<'_>,
         (source, source_pressure): (NodeId, f32),
         (demand, zone): (Demand, Option<ZoneId>),
+        is_eligible: impl Fn(NodeId) -> bool,
         capacity: &Capacity,
         now: MonotonicTime,
     ) -> bool {
         let limited_demand = (demand, Some(RELIEVED_PRESSURE * source_pressure));
-        let target = capacity
-            .choose_searcher(&unit.replicas, limited_demand, zone, |node| self.may_transfer(node, now));
+        let target = capacity.choose_searcher(&unit.replicas, limited_demand, zone, |node| {
+            is_eligible(node) && self.may_transfer(node, now)
+        });
         let Some(target) = target else { return false };
         unit.start_loading(target);
         let bytes_per_second = TRANSFERRED_BYTES_PER_CORE_SECOND * capacity.get_mean_core_count();

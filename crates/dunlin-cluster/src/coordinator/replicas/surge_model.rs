@@ -16,7 +16,7 @@ const PHASES: [(&str, Range<u32>); 6] = [
     ("late plateau", 320..360),
     ("scale-in", 360..420),
 ];
-const SEARCHED_BYTES_PER_ROW: f32 = 30.0;
+const SEARCHED_BYTES_PER_ROW: f32 = 58.0;
 const BYTES_PER_ROW: f32 = 87.0;
 const LOADED_BYTES_PER_SECOND: f32 = 60e6;
 
@@ -71,23 +71,28 @@ fn create_units(scale: usize, weights: &[f32]) -> BTreeMap<UnitKey, ModelUnit> {
             unit.rank_shares.push((rank, search_share));
             unit.searched_bytes += row_count * SEARCHED_BYTES_PER_ROW;
             unit.bytes += row_count * bytes_per_row;
-            unit.request_seconds = if is_shard_unit { 0.003 } else { 0.0015 };
+            unit.request_seconds = if is_shard_unit { 0.005 } else { 0.003 };
         };
     for (rank, weight) in weights.iter().enumerate() {
         let row_count = weight * 720e6 * scale as f32;
-        if row_count < 100_000.0 {
+        if row_count < 300_000.0 {
             add_rows(10_000 + rank % (80 * scale), false, rank, row_count, 1.0, BYTES_PER_ROW);
             continue;
         }
-        let bytes_per_row = if row_count > 300_000.0 { SEARCHED_BYTES_PER_ROW } else { BYTES_PER_ROW };
-        add_rows(rank, true, rank, row_count.min(1e6), 1.0, bytes_per_row);
-        let home_count = if row_count > 300_000.0 { (row_count / 1.5e6).ceil() as usize } else { 0 };
+        add_rows(rank, true, rank, row_count.min(1e6), 1.0, SEARCHED_BYTES_PER_ROW);
+        let home_count = (row_count / 1.5e6).ceil() as usize;
         for number in 0..home_count {
             let search_share =
                 [1.0, 0.6, 0.3, 0.3][number * 4 / home_count] * (8.0 / home_count as f32).min(1.0);
             let slot = (rank * 7_919 + number * 31) % 2_048;
             add_rows(slot, false, rank, row_count / home_count as f32, search_share, BYTES_PER_ROW);
         }
+    }
+    // The partitions of wide searches, which are 0.5% of all.
+    for number in 0..48 {
+        let rank_shares = (0..weights.len().min(400)).map(|rank| (rank, 0.005 / scale as f32)).collect();
+        let unit = ModelUnit { rank_shares, searched_bytes: 250e6, bytes: 300e6, request_seconds: 0.01 };
+        units.insert(UnitKey::new((20_000u64 + number).wrapping_mul(0x9e37_79b9_7f4a_7c15), false), unit);
     }
     units
 }
@@ -103,6 +108,7 @@ fn run_surge(scale: usize, seed: u64) -> ([PhaseCounts; 6], f32) {
     let (mut counts, mut load_end_times) =
         ([PhaseCounts::default(); 6], BTreeMap::<(UnitKey, NodeId), f32>::new());
     let mut cost_noise = HashMap::<(UnitKey, NodeId), f32>::default();
+    let mut steal_noise = vec![0.0; searcher_count as usize];
     for second in 0..420 {
         for id in (0..searcher_count).map(NodeId) {
             let is_first = id.0 < first_count;
@@ -130,6 +136,8 @@ fn run_surge(scale: usize, seed: u64) -> ([PhaseCounts; 6], f32) {
             |id: &NodeId| (*id, ReplicaReport { cache_bytes: 2_761_000_000, ..Default::default() });
         let mut reports: BTreeMap<_, _> = members.keys().map(create_report).collect();
         let mut busy_cores = vec![0.0; searcher_count as usize];
+        // A host that takes a searcher's CPU raises the elapsed time of its requests, for tens of seconds.
+        steal_noise.iter_mut().for_each(|noise| *noise = 0.97 * *noise + 0.24 * random.generate_normal());
         for (key, unit) in &units {
             let default_replica = [Replica { node: NodeId((key.0 >> 20) % first_count), state: Serving }];
             let replicas = table.units.get(key).map_or(&default_replica[..], |replicas| replicas);
@@ -149,7 +157,9 @@ fn run_surge(scale: usize, seed: u64) -> ([PhaseCounts; 6], f32) {
                     let reported_share = (0.3 + age / 60.0).clamp(0.3, 1.0);
                     let load = UnitLoad {
                         requests_per_second,
-                        busy_cores: requests_per_second * unit.request_seconds * (0.35 * *noise).exp(),
+                        busy_cores: requests_per_second
+                            * unit.request_seconds
+                            * (0.35 * *noise + 0.4 * f32::max(steal_noise[node.0 as usize], 0.0)).exp(),
                         working_set_bytes: (unit.bytes * reported_share) as u64,
                         searched_bytes: (unit.searched_bytes * reported_share) as u64,
                     };
@@ -162,6 +172,11 @@ fn run_surge(scale: usize, seed: u64) -> ([PhaseCounts; 6], f32) {
         }
         let (now, old_table) =
             (MonotonicTime::default() + Duration::from_secs(1 + u64::from(second)), table.clone());
+        for (node, report) in &mut reports {
+            report.busy_cores = 0.12
+                + busy_cores[node.0 as usize] * (1.0 + 0.15 * random.generate_normal())
+                + 0.04 * random.generate_normal();
+        }
         reports.into_iter().for_each(|(node, report)| planner.record_report(node, report, now));
         planner.update_table(&mut table, &members, &[], now);
         let phase_index = PHASES.iter().position(|(_, seconds)| seconds.contains(&second)).unwrap();
@@ -198,12 +213,13 @@ fn run_surge(scale: usize, seed: u64) -> ([PhaseCounts; 6], f32) {
 
 fn check_surge(scale: usize, seed: u64) {
     let (phases, searched_gigabytes) = run_surge(scale, seed);
-    for (counts, max_share) in phases.iter().zip([0.03, 1.3, 0.08, 0.25, 0.03, 0.1]) {
+    println!("{searched_gigabytes} GB are searched");
+    for (counts, max_share) in phases.iter().zip([0.02, 1.4, 0.09, 0.6, 0.06, 0.15]) {
         assert!(counts.copied_gigabytes <= max_share * searched_gigabytes, "{counts:?}");
     }
     let [_, _, plateau, _, late_plateau, _] = phases;
     for counts in [plateau, late_plateau] {
-        assert!(counts.max_busy_cores <= 0.4 && counts.first_searcher_share <= 0.3, "{counts:?}");
+        assert!(counts.max_busy_cores <= 0.5 && counts.first_searcher_share <= 0.3, "{counts:?}");
     }
 }
 

@@ -132,7 +132,7 @@ fn surge_adds_replicas_in_one_step_on_idle_searchers_and_scale_in_restores_the_t
     nodes.dedup();
     assert_eq!(nodes.len(), 14);
     tier.busy_cores.fill(0.01);
-    tier.run_seconds(15);
+    tier.run_seconds(30);
     (4..30).for_each(|number| tier.get_member(number).status = MemberStatus::Draining);
     tier.run_seconds(2);
     assert_eq!(tier.table, table);
@@ -207,6 +207,16 @@ fn oldest_searchers_stay_standbys_and_scale_in_loads_on_no_other_searcher() {
         }
     }
     assert_eq!(tier.table, table);
+}
+
+#[test]
+fn searchers_of_one_scale_out_exchange_replicas_only_when_one_is_saturated() {
+    for (busy_cores, expected_count) in [(0.05, 10), (0.07, 7)] {
+        let mut tier = Tier { busy_cores: vec![busy_cores; 40], ..Tier::default() };
+        tier.add_searchers(30);
+        tier.run_seconds(120);
+        assert_eq!(tier.count_served_units(0), expected_count);
+    }
 }
 
 #[test]
@@ -299,7 +309,7 @@ fn unit_with_recurring_bursts_keeps_its_replicas() {
         tier.run_seconds(idle_seconds);
         tier.list_serving_nodes(0).len()
     };
-    assert_eq!([30, 30, 30, 150].map(&mut run_burst), [3, 2, 2, 1]);
+    assert_eq!([30, 30, 30, 300].map(&mut run_burst), [3, 3, 3, 1]);
 }
 
 #[test]
