@@ -49,7 +49,7 @@ impl KeyCondition {
     /// The first test of each of the first few alternatives. [`Self::is_satisfied`] runs those on rows that fail.
     #[inline]
     pub fn list_first_tests(&self) -> impl Iterator<Item = KeyTest> {
-        self.0.iter().take(4).filter_map(|tests| tests.first().copied())
+        self.0.iter().take(16).filter_map(|tests| tests.first().copied())
     }
 
     #[inline]

@@ -33,6 +33,8 @@ use crate::warming::{HomeSegmentsRequest, WarmRequest};
 use crate::{SearchClient, SearcherConfig, SearcherStatus};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// The working set retains a chunk for minutes, and a node may have key filters of 100,000 segments.
+const FILTERED_RENEWAL_ROUND_COUNT: u64 = 30;
 /// The queue delay that the coordinator is told is full load.
 const TOLERABLE_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// Draining ends once no search has arrived or run for this long, which exceeds the spread of a membership change.
@@ -177,7 +179,7 @@ fn upgrade_node(node: &Weak<SearcherNode>) -> Result<Arc<SearcherNode>> {
 async fn run_periodic_work(node: Arc<SearcherNode>) {
     let mut previous = SearcherStatus::default();
     let mut offered_total = 0;
-    loop {
+    for round_count in 1_u64.. {
         node.environment.sleep(REPORT_INTERVAL).await;
         node.remove_expired_points_in_time();
         node.views.expire_index_sets();
@@ -191,7 +193,9 @@ async fn run_periodic_work(node: Arc<SearcherNode>) {
             .column_indexes
             .expire_segments(node.environment.get_monotonic_time(), node.environment.get_wall_time());
         node.reads.working_set.renew_segments(&indexed_segments);
-        node.reads.working_set.renew_segments(&node.views.list_filtered_segments());
+        if round_count.is_multiple_of(FILTERED_RENEWAL_ROUND_COUNT) {
+            node.reads.working_set.renew_segments(&node.views.list_filtered_segments());
+        }
         node.metrics.index_bytes.set(node.reads.column_indexes.count_bytes() as i64);
         let mut derived_bytes = 0;
         for (name, byte_count) in node.measure_derived_caches() {

@@ -480,23 +480,22 @@ impl SearcherNode {
             placement.add_snapshot(snapshot, request, |_| false);
             placement.tasks
         };
-        let move_to_partition = |task: &SegmentTask| {
-            let unit =
-                call.find_shard(task.entry.summary.id.shard).map_or(task.placement.unit, |shard| shard.unit);
-            let fetch_unit = task.placement.fetch_unit.or(Some(task.placement.unit));
-            let is_large = task.entry.summary.row_count >= self.config.min_distributed_segment_rows;
-            let placement = SegmentPlacement { unit, fetch_unit: fetch_unit.filter(|_| is_large) };
-            SegmentTask { placement, ..task.clone() }
+        // A large segment's home supplies what this node lacks, or searches it in its place. Returns the former placement.
+        let move_to_partition = |SegmentTask { entry, placement, .. }: &mut SegmentTask| {
+            let home = placement.fetch_unit.unwrap_or(placement.unit);
+            let unit = call.find_shard(entry.summary.id.shard).map_or(home, |shard| shard.unit);
+            let is_large = entry.summary.row_count >= self.config.min_distributed_segment_rows;
+            std::mem::replace(placement, SegmentPlacement { unit, fetch_unit: is_large.then_some(home) })
         };
         self.start_filter_round(ticket, &unfiltered, || {
-            let tasks = place_tasks(&unfiltered).iter().map(&move_to_partition).collect();
+            let mut tasks = place_tasks(&unfiltered);
+            tasks.iter_mut().for_each(|task| _ = move_to_partition(task));
             vec![(self.local_member.clone(), tasks)]
         });
-        // A large segment's home supplies what this node lacks, or searches it in its place.
-        let mut home_tasks = place_tasks(&snapshot);
-        let tasks = Vec::from_iter(home_tasks.iter().map(&move_to_partition));
+        let mut tasks = place_tasks(&snapshot);
+        self.record_demand(tasks.iter());
+        let home_placements = Vec::from_iter(tasks.iter_mut().map(move_to_partition));
         let execution = Execution::new(self, ticket, deadline, request, (indexes, kinds), &tasks, false)?;
-        self.record_demand(home_tasks.iter());
         let task_indexes = Vec::from_iter(0..tasks.len());
         tokio::select! {
             biased;
@@ -506,18 +505,20 @@ impl SearcherNode {
         execution.prune_terms(&mut slot).await?;
         let searched = execution.into_response();
         let hit_ids: HashSet<_> = searched.result.get_hits().iter().map(|hit| hit.segment).collect();
-        home_tasks.retain(|task| hit_ids.contains(&task.entry.summary.id));
+        let hit_tasks =
+            tasks.iter().zip(home_placements).filter(|(task, _)| hit_ids.contains(&task.entry.summary.id));
         // A segment without a stored filter is cached whole here, for its key filter.
-        for task in home_tasks.iter_mut().filter(|task| task.entry.summary.filter_chunk_count == 0) {
-            *task = move_to_partition(task);
-        }
+        let place_fetch = |(task, placement): (&SegmentTask, _)| match task.entry.summary.filter_chunk_count {
+            0 => task.clone(),
+            _ => SegmentTask { placement, ..task.clone() },
+        };
         Ok(PartitionSearchResponse {
             stale_indexes: Vec::new(),
             searched,
             first_values,
             sequences: snapshot.sequences,
             stale_ages,
-            hit_segments: home_tasks,
+            hit_segments: hit_tasks.map(place_fetch).collect(),
         })
     }
 }

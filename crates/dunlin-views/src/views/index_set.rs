@@ -596,7 +596,7 @@ impl IndexSet<'_> {
                 {
                     let slot = slot.as_deref().filter(|_| uses_filters);
                     slot.into_iter().for_each(|slot| prefetch_elements(std::slice::from_ref(slot)));
-                    candidates.push((index, position, condition, slot));
+                    candidates.push((index, &part.segments[position], condition, slot));
                 }
             }
             for (.., condition, slot) in &candidates {
@@ -614,13 +614,14 @@ impl IndexSet<'_> {
                     may_match
                 })
             });
+            // An atomic increment would wait for each miss by itself.
+            candidates.iter().for_each(|candidate| prefetch_elements(std::slice::from_ref(&**candidate.1)));
             let mut candidates = candidates.iter().peekable();
             for (index, part) in shard.list_parts() {
-                while let Some(&(_, position, _, slot)) = candidates.next_if(|candidate| candidate.0 == index)
-                {
-                    selected.push(part.segments[position].clone());
+                while let Some(&(_, entry, _, slot)) = candidates.next_if(|candidate| candidate.0 == index) {
+                    selected.push(entry.clone());
                     let lacks_filter = slot.is_some_and(|slot| slot.get_filter().is_none());
-                    missing.extend(lacks_filter.then(|| part.segments[position].clone()));
+                    missing.extend(lacks_filter.then(|| entry.clone()));
                 }
                 let create_part = |entries: &mut Vec<_>| SnapshotPart {
                     selected: Some(entries.drain(..).collect()),
