@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dunlin_cluster::{Member, UnitKey};
-use dunlin_core::{Result, SegmentSummary, TimeRange, format_error};
+use dunlin_core::{Result, TimeRange, format_error};
 use dunlin_query::RequestKind;
 use dunlin_scheduler::{InlineSlot, Phase};
 use dunlin_segment::Shortcut;
@@ -28,6 +28,12 @@ const MISS_COUNT_PER_LOAD: u32 = 2;
 
 /// The replicas to call, which is not empty, and their jobs.
 type HomeJobs = (Vec<Arc<Member>>, Vec<SegmentJob>);
+
+/// For a job that has a home. A partition repeats what homes hold, so it never waits for a large segment's chunks, and copies
+/// them only into spare memory.
+fn is_on_partition(job: &SegmentJob) -> bool {
+    !job.source.placement.unit.is_shard_unit()
+}
 
 impl Execution<'_> {
     /// Runs `jobs` here or on their homes, and returns those that must load their chunks.
@@ -53,22 +59,22 @@ impl Execution<'_> {
             };
             home_jobs.push(job);
         }
-        let (filter_jobs, jobs): (Vec<_>, Vec<_>) =
-            homes.values().flat_map(|(_, jobs)| jobs).partition(|job| self.tests_only_filters(job));
-        node.record_misses(
-            jobs.into_iter().flat_map(SegmentJob::list_missing_reads),
-            MISS_COUNT_PER_LOAD,
-            FillCause::RepeatedSearch,
-        );
-        let filter_reads = filter_jobs.into_iter().flat_map(|job| {
-            let SegmentSummary { footer, filter_chunk_count, filter_chunk_length, .. } = job.entry.summary;
-            let filter_start =
-                footer.offset.saturating_sub(u64::from(filter_chunk_count) * u64::from(filter_chunk_length));
-            job.list_missing_reads().filter(move |read| read.chunk.offset >= filter_start)
-        });
-        node.record_misses(filter_reads, 1, FillCause::RepeatedSearch);
+        // A partition copies footers and filters at once, and no column for a look-up, whose segments differ each time.
+        let (mut filter_reads, mut column_reads) = (Vec::new(), Vec::new());
+        for job in homes.values().flat_map(|(_, jobs)| jobs) {
+            for read in job.list_missing_reads() {
+                if is_on_partition(job) && read.chunk.offset >= job.find_filter_offset() {
+                    filter_reads.push(read);
+                } else if !(is_on_partition(job) && needs_only_hits(self.request) && self.is_lookup(job)) {
+                    column_reads.push(read);
+                }
+            }
+        }
         slot.release();
         self.call_homes(homes.into_values().filter(|(_, jobs)| !jobs.is_empty()).collect()).await?;
+        // The homes now have the chunks. An earlier copy could read the store a second time.
+        node.record_misses(filter_reads.into_iter(), 1, FillCause::RepeatedSearch);
+        node.record_misses(column_reads.into_iter(), MISS_COUNT_PER_LOAD, FillCause::RepeatedSearch);
         Ok(blocked)
     }
 
@@ -102,16 +108,12 @@ impl Execution<'_> {
                 && !job.run_role.is_counted()
                 && job.is_recent()
                 && self.request.kind == RequestKind::Search
-                && (self.lacks_many_bytes(job) || self.tests_only_filters(job))
+                && (is_on_partition(job) || self.lacks_many_bytes(job))
         })
     }
 
-    /// Whether `job` is a look-up on a partition. That keeps the footer and the filter, and leaves the few segments that pass
-    /// to their homes.
-    fn tests_only_filters(&self, job: &SegmentJob) -> bool {
-        !job.source.placement.unit.is_shard_unit()
-            && needs_only_hits(self.request)
-            && self.plans[self.tasks[job.task_index].index as usize].is_identifier_lookup()
+    fn is_lookup(&self, job: &SegmentJob) -> bool {
+        self.plans[self.tasks[job.task_index].index as usize].is_identifier_lookup()
     }
 
     /// The other searchers that serve `home` and answer, best first.
@@ -133,7 +135,7 @@ impl Execution<'_> {
 
     /// A job that lacks its footer will lack its columns next. A search that may end early loads little.
     fn lacks_many_bytes(&self, job: &SegmentJob) -> bool {
-        let is_lookup = self.plans[self.tasks[job.task_index].index as usize].is_identifier_lookup();
+        let is_lookup = self.is_lookup(job);
         job.count_missing_bytes() >= self.node.config.min_offloaded_bytes
             && (is_lookup || !self.may_end_early())
             || !is_lookup && !self.may_end_early() && self.node.reads.find_open_reader(job).is_none()
@@ -144,7 +146,7 @@ impl Execution<'_> {
         Box::pin(async { self.ticket.measure_phase(Phase::Leaves, calls).await.map(drop) })
     }
 
-    /// If the `replicas` refuse or do not answer, this node serves the request.
+    /// If the `replicas` do not answer, this node serves the request. A shard unit also does so if they refuse.
     async fn call_home(&self, (mut replicas, mut jobs): HomeJobs) -> Result<()> {
         jobs.sort_by_key(|job| job.task_index);
         let (mut request, task_indexes) =
@@ -161,7 +163,10 @@ impl Execution<'_> {
         let node = self.node;
         node.metrics.offloaded_segments.inc_by(task_indexes.len() as u64);
         Shortcut::Offloading.record_use();
-        let hedging = Hedging::IfLate.enable_if(replicas.len() > 1);
+        let hedging = match replicas.len() {
+            1 if is_on_partition(&jobs[0]) => Hedging::NotEvenIfRefused,
+            count => Hedging::IfLate.enable_if(count > 1),
+        };
         replicas.push(node.local_member.clone());
         let serve = || node.run_leaf_request(&request);
         let response = node.call_leaf(self.ticket, (&replicas, hedging), &home_request, serve).await;

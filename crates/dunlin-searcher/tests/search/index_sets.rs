@@ -139,3 +139,25 @@ async fn lookup_in_a_large_index_calls_only_the_home_of_its_hit() {
     // The first finds the partition without filters.
     assert!(call_counts[0] > 6 && call_counts[1] <= 2, "{call_counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn cold_lookups_read_each_filter_from_the_store_once() {
+    let config = SearcherConfig { warms_homes: false, ..create_distributed_config() };
+    let (mut cluster, index) = (TestCluster::start(20, config).await, create_index(1, &[1]));
+    for _ in 0..6 {
+        cluster.add_segment(&index, 1, 100_000, Residence::StoreOnly).await;
+    }
+    let mut byte_counts = Vec::new();
+    for number in 0..10 {
+        let mut call = create_call(&[&index]);
+        call.request.query = create_term_query("trace", &format!("abcdef{number:010x}"));
+        assert_eq!(read_answer(&cluster.client.search(call).await.unwrap()).0, 0);
+        cluster.sleep_millis(1_000).await;
+        byte_counts.push(cluster.sum_statuses(|status| status.bytes_from_store));
+    }
+    // A filter has 2.5 bytes for each row.
+    assert!(
+        (1_500_000..2_000_000).contains(&byte_counts[0]) && byte_counts[9] == byte_counts[0],
+        "{byte_counts:?}"
+    );
+}
