@@ -45,11 +45,13 @@ const SUSTAINED_LOAD_WINDOW: Duration = Duration::from_secs(20);
 const PEAK_WINDOW: Duration = Duration::from_secs(180);
 /// A unit keeps the replicas that this many times its load needs.
 const SHRINK_MARGIN: f32 = 1.3;
-/// From this many requests a second a unit has two replicas, so that a hedge has a warm target.
+/// From this many requests a second a shard unit has two replicas, so that a hedge has a warm target.
 const MIN_REPLICATED_RATE: f32 = 20.0;
 /// A search calls many slots or ranges and waits for the slowest. So from this rate those have an optional second replica,
 /// if it repays its bytes and the caches have room. They keep it down to a quarter of that load.
 const MIN_OPTIONAL_REPLICA_RATE: f32 = 5.0;
+/// A unit whose searched bytes exceed this share of a cache gets none.
+const MAX_OPTIONAL_CACHE_SHARE: f32 = 0.08;
 /// A move for CPU or an optional replica needs a core of load for each such number of searched bytes. Copying and indexing
 /// those then costs what their searches do in about two minutes.
 const MAX_COPIED_BYTES_PER_BUSY_CORE: f32 = 4e9;
@@ -82,7 +84,7 @@ struct UnitHistory {
     /// Smoothed over `SUSTAINED_LOAD_WINDOW`.
     sustained_cores: f32,
     sustained_rate: f32,
-    /// The peak of the replica count for `SHRINK_MARGIN` times the load.
+    /// The peak of the replica count for `SHRINK_MARGIN` times the load. In scale-in it follows the load.
     retained_count: f32,
     /// As of the latest reports.
     is_saturated: bool,
@@ -109,9 +111,11 @@ impl UnitHistory {
     }
 
     /// The replica count for `load_factor` times the unit's load.
-    fn compute_replica_count(&self, capacity: &Capacity, load_factor: f32) -> usize {
+    fn compute_replica_count(&self, key: UnitKey, capacity: &Capacity, load_factor: f32) -> usize {
         let count = (self.load.busy_cores * load_factor / capacity.get_cores_per_replica()).ceil() as usize;
-        let min_count = 1 + usize::from(self.load.requests_per_second * load_factor >= MIN_REPLICATED_RATE);
+        let min_count = 1 + usize::from(
+            key.is_shard_unit() && self.load.requests_per_second * load_factor >= MIN_REPLICATED_RATE,
+        );
         count.min(capacity.compute_max_replica_count(self.compute_demand(1))).max(min_count)
     }
 }
@@ -200,9 +204,11 @@ impl Unit<'_> {
     }
 
     /// Whether the unit's load is at least `load_factor` times that for an optional replica.
-    fn merits_optional_replica(&self, load_factor: f32) -> bool {
+    fn merits_optional_replica(&self, load_factor: f32, capacity: &Capacity) -> bool {
         let UnitHistory { load, sustained_cores, sustained_rate, .. } = *self.history;
         !self.key.is_shard_unit()
+            && load_factor * load.searched_bytes as f32
+                <= MAX_OPTIONAL_CACHE_SHARE * capacity.get_min_cache_bytes()
             && sustained_rate >= load_factor * MIN_OPTIONAL_REPLICA_RATE
             && sustained_cores * MAX_COPIED_BYTES_PER_BUSY_CORE >= load_factor * load.searched_bytes as f32
     }
@@ -218,7 +224,7 @@ impl Unit<'_> {
             replica.state = Draining;
         }
         let (count, min_count) =
-            (self.list_active_nodes().count(), self.history.compute_replica_count(capacity, 1.0));
+            (self.list_active_nodes().count(), self.history.compute_replica_count(self.key, capacity, 1.0));
         let demand = self.history.compute_demand(min_count);
         let loads_per_source = (MAX_LOADING_BYTES_PER_CORE * capacity.get_mean_core_count()
             / demand.searched_bytes.max(1.0))
@@ -250,8 +256,9 @@ impl Unit<'_> {
         if count <= min_count || self.count_replicas(Loading) > 0 {
             return;
         }
-        let optional_count =
-            1 + usize::from(self.merits_optional_replica(0.25) && !self.has_full_searcher(capacity));
+        let optional_count = 1 + usize::from(
+            self.merits_optional_replica(0.25, capacity) && !self.has_full_searcher(capacity),
+        );
         let max_count = (self.history.retained_count.ceil() as usize).max(optional_count);
         if count > max_count {
             let is_remote = |node| {
@@ -484,8 +491,9 @@ impl ReplicaPlanner {
                 true => replicas.iter().filter(|replica| replica.state == Serving).count(),
                 false => 0,
             }
-            .max(history.compute_replica_count(capacity, SHRINK_MARGIN));
-            history.retained_count = (history.retained_count * peak_decay).max(needed_count as f32);
+            .max(history.compute_replica_count(*key, capacity, SHRINK_MARGIN));
+            let count_decay = if capacity.is_scaling_in() { decay } else { peak_decay };
+            history.retained_count = (history.retained_count * count_decay).max(needed_count as f32);
             if sample.requests_per_second > 0.0 {
                 history.request_time = now;
             }

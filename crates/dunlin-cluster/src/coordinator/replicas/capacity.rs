@@ -182,6 +182,10 @@ impl Capacity {
         self.get_searcher(node).is_none_or(|searcher| searcher.penalty > MAX_DRAIN_PENALTY / 2.0)
     }
 
+    pub fn get_min_cache_bytes(&self) -> f32 {
+        self.cache_bytes
+    }
+
     pub fn get_mean_core_count(&self) -> f32 {
         self.mean_core_count
     }

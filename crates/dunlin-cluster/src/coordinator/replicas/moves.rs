@@ -101,7 +101,7 @@ impl MovePlanner {
             units.iter_mut().filter(|unit| !unit.is_in_transition() && unit.count_replicas(Serving) == 1)
         {
             let source = unit.list_active_nodes().find(|node| self.may_transfer(*node, now));
-            if let Some(source) = source.filter(|_| unit.merits_optional_replica(1.0)) {
+            if let Some(source) = source.filter(|_| unit.merits_optional_replica(1.0, capacity)) {
                 unit.update_replicas(capacity, |unit, capacity| {
                     let placement = (unit.history.compute_demand(2), choose_zone(unit, capacity));
                     if !unit.has_full_searcher(capacity)

@@ -1,10 +1,6 @@
 use super::*;
 use crate::{Address, Zone};
 
-fn create_key(unit: u64) -> UnitKey {
-    UnitKey::from_shard(unit << 16, dunlin_core::ShardId(unit as u16))
-}
-
 /// A tier whose searchers report equal shares of each unit's load.
 #[derive(Default)]
 struct Tier {
@@ -18,6 +14,8 @@ struct Tier {
     working_set_bytes: u64,
     /// The cache capacity of the first 4 searchers beyond the 1 GB that all have.
     extra_cache_bytes: u64,
+    /// Otherwise the units are shard units.
+    has_slots: bool,
     is_loading_stalled: bool,
     seconds: u32,
 }
@@ -29,6 +27,13 @@ impl Tier {
         tier.add_searchers(4);
         tier.run_seconds(60);
         tier
+    }
+
+    fn create_key(&self, unit: u64) -> UnitKey {
+        match self.has_slots {
+            true => UnitKey::new(unit, false),
+            false => UnitKey::from_shard(unit << 16, dunlin_core::ShardId(unit as u16)),
+        }
     }
 
     fn add_searchers(&mut self, count: usize) {
@@ -51,7 +56,8 @@ impl Tier {
 
     /// The number of the unit's replicas in `state`, by zone.
     fn count_by_zone(&self, unit: u64, state: ReplicaState) -> [usize; 3] {
-        let replicas = self.table.units[&create_key(unit)].iter().filter(|replica| replica.state == state);
+        let replicas =
+            self.table.units[&self.create_key(unit)].iter().filter(|replica| replica.state == state);
         [0, 1, 2].map(|zone| replicas.clone().filter(|replica| replica.node.0 % 3 == zone).count())
     }
 
@@ -77,7 +83,7 @@ impl Tier {
     }
 
     fn list_serving_nodes(&self, unit: u64) -> Vec<u64> {
-        let Some(replicas) = self.table.units.get(&create_key(unit)) else { return vec![unit % 4] };
+        let Some(replicas) = self.table.units.get(&self.create_key(unit)) else { return vec![unit % 4] };
         replicas.iter().filter(|replica| replica.state.is_serving()).map(|replica| replica.node.0).collect()
     }
 
@@ -98,7 +104,7 @@ impl Tier {
                         working_set_bytes,
                         searched_bytes: working_set_bytes,
                     };
-                    report.loads.extend(nodes.contains(&node.0).then_some((create_key(unit), load)));
+                    report.loads.extend(nodes.contains(&node.0).then_some((self.create_key(unit), load)));
                 }
                 let loading = Replica { node, state: ReplicaState::Loading };
                 let units = self.table.units.iter().filter(|(_, replicas)| replicas.contains(&loading));
@@ -217,6 +223,28 @@ fn searchers_of_one_scale_out_exchange_replicas_only_when_one_is_saturated() {
         tier.run_seconds(120);
         assert_eq!(tier.count_served_units(0), expected_count);
     }
+}
+
+#[test]
+fn busy_slots_have_a_second_replica_only_while_the_caches_have_room() {
+    let mut tier = Tier {
+        has_slots: true,
+        busy_cores: vec![0.22; 60],
+        working_set_bytes: 70_000_000,
+        ..Tier::default()
+    };
+    tier.add_searchers(4);
+    tier.run_seconds(60);
+    assert_eq!(tier.count_replicas(Serving), 60);
+    tier.add_searchers(96);
+    tier.run_seconds(120);
+    assert!(tier.count_replicas(Serving) > 100);
+    for number in (4..100).rev() {
+        tier.get_member(number).status = MemberStatus::Draining;
+        tier.run_seconds(1);
+    }
+    tier.run_seconds(30);
+    assert_eq!(tier.count_replicas(Serving), 60);
 }
 
 #[test]
