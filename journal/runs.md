@@ -7,7 +7,7 @@ A shard's last hour has about 260 segments. Each spans 75 s, because it also hol
 
 ## Design
 
-A run is up to 12 segments of one index, shard and unit, each of at least 4 MiB or 32,768 rows and at most 5 minutes. Its rows are numbered together by millisecond, so a time range or a bucket is one range of rows.
+A run is up to 12 segments of one index, shard and unit, each of at least 4 MiB or 32,768 rows and at most 5 minutes. Its rows are numbered one segment after the other, and a byte per row gives each one's millisecond.
 
 - A run has the same indexes as a segment. They give a total and one date histogram. Hits and other aggregations come from the segments.
 - They are built on the background pool, after 8 searches of a column (4 for words). Until then the members are scanned, and build no index of their own.
@@ -19,7 +19,7 @@ The seeded test in `crates/dunlin-searcher/tests/search/runs.rs` failed when eac
 
 | Rule | Event that needs it |
 |---|---|
-| A run serves a search only if that has a task for each member in its range. | Merge, expiry, takeover, an old point in time |
+| A search counts only the members for which it has a task. | Merge, expiry, takeover, an old point in time |
 | A cell's key has the plan, the members' ids, and their last deletes (three rules). | Mapping change or alias filter; merge; delete or overwrite |
 | Deleted rows are subtracted from the run's counts. | Delete, overwrite |
 | A counted member merges only hits, caches them under a key of their own, and is not offloaded (three rules). | A search for hits |
@@ -69,10 +69,13 @@ So four times the rows still cost over three times as much. No larger size was r
 
 A run used to give only counts. Its members evaluated the query again for their hits, so a rare value made all of them scan, and for any other aggregation they needed indexes of their own.
 
-A run now hands each member its matching rows, and a member without any gets no job. If hits are ordered by time, the rows end with the millisecond of the run's last hit. That time narrows the member's job,
-and thereby its key in the result cache, and older runs only count. A clause without an index leaves a superset, which the member tests. A panel whose members' results are mostly cached skips the run.
+A run now hands each member its matching rows, and a member without any gets no job. If hits are ordered by time, the first member with enough matches bounds their times. That narrows the members' jobs,
+and thereby their keys in the result cache, and older runs only count. A clause without an index leaves a superset, which the member tests. A panel whose members' results are mostly cached skips the run.
 
 With one match in 2,700 rows, the test's search executes 20 of 240 segments. [column-indexes.md](column-indexes.md#bitmaps-in-place-of-projections) has the times, which are not separated from those of the bitmaps.
+
+Rows were first numbered by millisecond across all members, so that a bucket was one range. That order took 8 bytes per millisecond and 12 for each change of segment, and converting matches
+back took 2.5% of a small `tenth` tier's CPU, more than finding them. Now each member has its own bucket bounds. A search can also omit any member, so a run survives when its oldest members leave a shard unit.
 
 ## Time cells
 

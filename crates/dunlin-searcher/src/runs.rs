@@ -1,7 +1,7 @@
 //! Groups the large, recent segments of one index and shard into runs, which a search handles as one.
 //! See `journal/runs.md`.
 //!
-//! Invariant: a run's members never change. It serves a search only if that has a task for each member in its time range.
+//! Invariant: a run's members never change. A search uses only the rows of those for which it has a task.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU32};

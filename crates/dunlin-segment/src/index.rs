@@ -178,12 +178,8 @@ pub struct PackedCodes {
 }
 
 impl PackedCodes {
-    /// Each of `parts` has its first row, and an id for each of its rows. `convert_id` returns codes below `code_count`.
-    fn from_parts<'a>(
-        parts: impl Iterator<Item = (u32, &'a [u32])>,
-        (row_count, code_count): (usize, u32),
-        mut convert_id: impl FnMut(u32) -> u32,
-    ) -> Self {
+    /// `ids` has an element for each row. `convert_id` returns codes below `code_count`.
+    fn from_ids(ids: &[u32], code_count: u32, convert_id: impl FnMut(u32) -> u32) -> Self {
         fn write_codes<const WIDTH: usize>(
             output: &mut [u8],
             ids: &[u32],
@@ -195,15 +191,12 @@ impl PackedCodes {
         }
         let width =
             [1 << 8, 1 << 16].iter().position(|&limit| code_count <= limit).map_or(4, |index| index + 1);
-        let padded_length = row_count + PADDING_LENGTH;
+        let padded_length = ids.len() + PADDING_LENGTH;
         let mut bytes = vec![0; padded_length * width];
-        for (first_row, ids) in parts {
-            let output = &mut bytes[first_row as usize * width..];
-            match width {
-                1 => write_codes::<1>(output, ids, &mut convert_id),
-                2 => write_codes::<2>(output, ids, &mut convert_id),
-                _ => write_codes::<4>(output, ids, &mut convert_id),
-            }
+        match width {
+            1 => write_codes::<1>(&mut bytes, ids, convert_id),
+            2 => write_codes::<2>(&mut bytes, ids, convert_id),
+            _ => write_codes::<4>(&mut bytes, ids, convert_id),
         }
         Self { bytes, padded_length: padded_length as u32, width: width as u8 }
     }

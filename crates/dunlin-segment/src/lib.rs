@@ -66,7 +66,7 @@ pub use interner::Interner;
 pub use kernels::extract_labelled_rows;
 pub use kernels::prefetch_elements;
 pub use minute_counts::{CountedValue, MINUTE_MILLISECONDS, MinuteCounts};
-pub use packed::PackedArray;
+pub use packed::{PackedArray, find_partition_point};
 pub use raw_members::{decode_raw_key, list_first_raw_members, list_raw_members};
 pub use read::{
     ColumnId, ColumnInfo, FetchedRow, NumberTexts, RowGroup, RowMetadata, SegmentReader, ValueOrder,

@@ -9,7 +9,7 @@ use crate::kernels::{self, prefetch_element, prefetch_elements};
 
 /// The first index of `range` for which `is_before` is false.
 #[inline]
-pub(crate) fn find_partition_point(range: Range<u32>, mut is_before: impl FnMut(u32) -> bool) -> u32 {
+pub fn find_partition_point(range: Range<u32>, mut is_before: impl FnMut(u32) -> bool) -> u32 {
     let Range { mut start, mut end } = range;
     while start < end {
         let middle = start + (end - start) / 2;

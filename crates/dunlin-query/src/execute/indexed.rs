@@ -10,11 +10,11 @@ use std::sync::Arc;
 use dunlin_core::{
     Result, TimeRange, check_step, convert_from_milliseconds, convert_to_milliseconds, is_step_interrupted,
 };
-use dunlin_date::Rounding;
+use dunlin_date::{BucketSpan, Rounding};
 use dunlin_segment::{
     Bitmap, ChunkSource, ColumnInfo, ColumnList, ExactValue, IndexAccess, IndexReader, IndexSource,
     IndexedColumn, MAX_INDEXED_ROWS, MissingChunks, Number, ReadResult, RowFilter, RunLayout, RunSegments,
-    SegmentReader, Shortcut, ValueType,
+    SegmentReader, Shortcut, ValueType, find_partition_point,
 };
 
 use super::leaf::is_outside;
@@ -52,15 +52,14 @@ pub struct IndexedRows {
 /// What the indexes of a run tell about a plan. The default tells nothing.
 #[derive(Default)]
 pub struct RunResult {
-    /// The merged result of the run's segments with [`HitMode::Skip`].
+    /// The merged result of the searched segments with [`HitMode::Skip`].
     pub counts: Option<PartialResult>,
     /// Absent if the segments have to evaluate the query, or have nothing to add to `counts`.
     pub matches: Option<RunMatches>,
 }
 
-/// The matching rows of a run that have a timestamp in `time_range`.
+/// The rows of a run that match a plan's query. Some may lie outside its time range.
 pub struct RunMatches {
-    /// By source row.
     rows: Arc<Bitmap>,
     is_exact: bool,
     /// Beside [`RunResult::counts`] it has every hit of the run. Otherwise it has every row.
@@ -72,13 +71,13 @@ impl RunMatches {
         size_of_val(self.rows.as_words())
     }
 
-    /// `None` if the segment with `source_rows` has no match.
-    pub fn select_segment_rows(&self, source_rows: Range<u32>) -> Option<IndexedRows> {
+    /// `None` if the segment that has `segment_rows` of the run has no match.
+    pub fn select_segment_rows(&self, segment_rows: Range<u32>) -> Option<IndexedRows> {
         let Self { rows, is_exact, .. } = self;
         Shortcut::RunRows.record_use();
-        (rows.count_ones_in_range(source_rows.clone()) > 0).then(|| IndexedRows {
+        (rows.count_ones_in_range(segment_rows.clone()) > 0).then(|| IndexedRows {
             rows: rows.clone(),
-            first_bit: source_rows.start,
+            first_bit: segment_rows.start,
             is_exact: *is_exact,
         })
     }
@@ -312,19 +311,34 @@ impl FilterResolver<'_> {
     }
 }
 
-/// The first row of each bucket of the searched rows, and the bucket's start in milliseconds. A total alone has one row
-/// and no start.
-type Buckets = (Vec<u32>, Vec<i64>);
+/// The rows of each bucket of a segment, and the bucket's start in milliseconds. A total alone has no starts.
+type Buckets = (Vec<Range<u32>>, Vec<i64>);
 
-fn list_run_buckets(
-    layout: &RunLayout,
-    rows: &Range<u32>,
-    start_millisecond: i64,
-    rounding: &Rounding,
-) -> Buckets {
-    let find_row =
-        |time: i64| layout.find_first_row(time.max(start_millisecond)).filter(|(row, _)| rows.contains(row));
-    rounding.list_spans(find_row).map(|(row, span)| (row, span.key)).unzip()
+/// Appends the buckets of `spans`, each of which has its first row. The last ends at `end_row`.
+fn append_buckets(
+    spans: impl Iterator<Item = (u32, BucketSpan)>,
+    end_row: u32,
+    (parts, start_times): &mut Buckets,
+) {
+    let first_index = parts.len();
+    for (row, span) in spans {
+        parts[first_index..].last_mut().into_iter().for_each(|previous| previous.end = row);
+        parts.push(row..end_row);
+        start_times.push(span.key);
+    }
+}
+
+/// `segment_rows` has the searched rows of each segment.
+fn list_run_buckets(layout: &RunLayout, segment_rows: &[Range<u32>], rounding: &Rounding) -> Buckets {
+    let mut buckets = Buckets::default();
+    for (position, rows) in segment_rows.iter().enumerate().filter(|(_, rows)| !rows.is_empty()) {
+        let start_time = layout.find_millisecond(position, rows.start);
+        let find_row = |time: i64| {
+            layout.find_first_row(position, time.max(start_time)).filter(|(row, _)| *row < rows.end)
+        };
+        append_buckets(rounding.list_spans(find_row), rows.end, &mut buckets);
+    }
+    buckets
 }
 
 fn list_buckets(
@@ -362,7 +376,8 @@ fn list_buckets(
         // The time of a malformed group may precede `min_time`.
         found.filter(|(row, time)| *row < rows.end && *time >= min_time)
     });
-    let buckets = spans.map(|(row, span)| (row, span.key)).unzip();
+    let mut buckets = Buckets::default();
+    append_buckets(spans, rows.end, &mut buckets);
     outcome.map(|()| buckets)
 }
 
@@ -395,7 +410,7 @@ impl SearchPlan {
         }
         let only_counts = is_exact && (context.hit_mode == HitMode::Skip || self.hits.limit == 0);
         let buckets = match self.find_counting().filter(|_| only_counts) {
-            Some(Counting::Total) => Some((vec![reader.rows.start], Vec::new())),
+            Some(Counting::Total) => Some((vec![reader.rows.clone()], Vec::new())),
             Some(Counting::Histogram(rounding)) if segment.find_columns(DOC_COUNT_FIELD).next().is_none() => {
                 let groups = segment.find_groups(time_range);
                 MissingChunks::default().record(list_buckets(
@@ -407,7 +422,7 @@ impl SearchPlan {
             }
             _ => None,
         };
-        let Some((mut bounds, start_times)) = buckets.filter(|buckets| !buckets.0.is_empty()) else {
+        let Some((parts, start_times)) = buckets.filter(|buckets| !buckets.0.is_empty()) else {
             return Ok(match filter.is_full() {
                 true => IndexOutcome::Unused,
                 false => IndexOutcome::Rows(IndexedRows {
@@ -419,8 +434,7 @@ impl SearchPlan {
         };
         let deleted_rows = context.deletes.into_iter().flat_map(|deletes| deletes.range(reader.rows.clone()));
         filter.intersect_with(reader.invert_filter(RowFilter::from_rows(deleted_rows.collect()))?);
-        bounds.push(reader.rows.end);
-        Ok(IndexOutcome::Complete(create_counted_result(reader.count_rows(filter, &bounds)?, start_times)))
+        Ok(IndexOutcome::Complete(create_counted_result(reader.count_rows(filter, &parts)?, start_times)))
     }
 
     /// `None` if the result without hits needs more than counts by row range.
@@ -466,17 +480,33 @@ impl SearchPlan {
         self.find_counting().is_some()
     }
 
-    /// `deleted_rows` are rows of the run, in any order. Requests no chunk.
+    /// Searches the run's segments at `positions`. `deleted_rows` are rows of the run, in any order. Requests no chunk.
     pub fn search_run(
         &self,
         access: IndexAccess,
         (layout, segments): (&RunLayout, &dyn RunSegments),
+        positions: &[usize],
         mut deleted_rows: Vec<u32>,
         hit_mode: HitMode,
     ) -> Result<RunResult> {
-        let Some(rows) = layout.find_row_range(self.time_range).filter(|_| self.may_search_runs()) else {
+        let find_rows = |position| match positions.contains(&position) {
+            true => layout.find_row_range(position, self.time_range),
+            false => Some(0..0),
+        };
+        let segment_rows = (0..layout.get_segment_count()).map(find_rows).collect::<Option<Vec<_>>>();
+        let Some(segment_rows) = segment_rows.filter(|_| self.may_search_runs()) else {
             return Ok(RunResult::default());
         };
+        let mut searched_rows = Vec::from_iter(segment_rows.iter().filter(|rows| !rows.is_empty()).cloned());
+        searched_rows.dedup_by(|later, earlier| {
+            let is_adjacent = later.start == earlier.end;
+            earlier.end = if is_adjacent { later.end } else { earlier.end };
+            is_adjacent
+        });
+        let rows = searched_rows
+            .first()
+            .zip(searched_rows.last())
+            .map_or(0..0, |(first, last)| first.start..last.end);
         let reader = &IndexReader { access, source: IndexSource::Run(layout, segments), rows };
         let mut resolver = FilterResolver { reader, unresolved_count: 0 };
         let mut filter = match reader.rows.is_empty() {
@@ -487,50 +517,58 @@ impl SearchPlan {
             return Ok(RunResult { counts: Some(PartialResult::default()), matches: None });
         }
         let is_exact = resolver.unresolved_count == 0;
-        let create_matches = |rows: &Bitmap, (range, time_range)| {
-            Some(RunMatches { rows: layout.convert_to_source_rows(rows, range).into(), is_exact, time_range })
-        };
-        let all_rows = (reader.rows.clone(), TimeRange::ALL);
-        let (mut bounds, start_times) = match self.find_counting().filter(|_| is_exact) {
-            Some(Counting::Total) => (vec![reader.rows.start], Vec::new()),
+        let create_matches =
+            |rows: Bitmap, time_range| Some(RunMatches { rows: rows.into(), is_exact, time_range });
+        let (parts, start_times) = match self.find_counting().filter(|_| is_exact) {
+            Some(Counting::Total) => (searched_rows, Vec::new()),
             Some(Counting::Histogram(rounding)) if reader.source.find_columns(DOC_COUNT_FIELD).is_empty() => {
-                list_run_buckets(
-                    layout,
-                    &reader.rows,
-                    convert_to_milliseconds(self.time_range.start),
-                    rounding,
-                )
+                list_run_buckets(layout, &segment_rows, rounding)
             }
             _ if filter.is_full() => return Ok(RunResult::default()),
             _ => {
                 return Ok(RunResult {
                     counts: None,
-                    matches: create_matches(&reader.find_rows(filter)?, all_rows),
+                    matches: create_matches(reader.find_rows(filter)?, TimeRange::ALL),
                 });
             }
         };
-        bounds.push(reader.rows.end);
         deleted_rows.sort_unstable();
         filter.intersect_with(reader.invert_filter(RowFilter::from_rows(deleted_rows))?);
         if hit_mode == HitMode::Skip || self.hits.limit == 0 {
-            let counts = create_counted_result(reader.count_rows(filter, &bounds)?, start_times);
+            let counts = create_counted_result(reader.count_rows(filter, &parts)?, start_times);
             return Ok(RunResult { counts: Some(counts), matches: None });
         }
         let rows = reader.find_rows(filter)?;
-        let counts = bounds.windows(2).map(|bounds| rows.count_ones_in_range(bounds[0]..bounds[1]));
-        let matches = create_matches(&rows, self.find_hit_rows(layout, &rows).unwrap_or(all_rows));
-        Ok(RunResult { counts: Some(create_counted_result(counts.collect(), start_times)), matches })
+        let counts = parts.into_iter().map(|part| rows.count_ones_in_range(part)).collect();
+        let hit_times = self.find_hit_times(layout, &segment_rows, &rows).unwrap_or(TimeRange::ALL);
+        Ok(RunResult {
+            counts: Some(create_counted_result(counts, start_times)),
+            matches: create_matches(rows, hit_times),
+        })
     }
 
-    /// If hits are ordered by time, the rows and the times from the first of `matches` in that order to the last hit.
-    fn find_hit_rows(&self, layout: &RunLayout, matches: &Bitmap) -> Option<(Range<u32>, TimeRange)> {
-        let last_hit_row = match self.hits.get_order().tie_order {
-            SortOrder::Ascending => matches.iter().nth(self.hits.limit - 1),
-            SortOrder::Descending => matches.iter().nth_back(self.hits.limit - 1),
+    /// The times that can have hits, by the first segment in their order whose `matches` alone are enough.
+    fn find_hit_times(
+        &self,
+        layout: &RunLayout,
+        segment_rows: &[Range<u32>],
+        matches: &Bitmap,
+    ) -> Option<TimeRange> {
+        let (limit, is_ascending) =
+            (self.hits.limit, self.hits.get_order().tie_order == SortOrder::Ascending);
+        let has_enough = |rows: &Range<u32>| matches.count_ones_in_range(rows.clone()) as usize >= limit;
+        let position = if is_ascending {
+            segment_rows.iter().position(has_enough)
+        } else {
+            segment_rows.iter().rposition(has_enough)
+        }?;
+        let Range { start, end } = segment_rows[position];
+        let row = match is_ascending {
+            true => find_partition_point(start..end, |row| !has_enough(&(start..row + 1))),
+            false => find_partition_point(start..end, |row| has_enough(&(row + 1..end))),
         };
-        let start = convert_from_milliseconds(layout.find_millisecond(last_hit_row?));
-        let time_range = self.hits.find_times_up_to(TimeRange { start, end: start });
-        Some((layout.find_row_range(time_range)?, time_range))
+        let time = convert_from_milliseconds(layout.find_millisecond(position, row));
+        Some(self.hits.find_times_up_to(TimeRange { start: time, end: time }))
     }
 }
 

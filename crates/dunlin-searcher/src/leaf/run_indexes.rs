@@ -17,6 +17,8 @@ const MIN_LAYOUT_SCAN_COUNT: u32 = 6;
 pub(super) struct RunSearch {
     pub indexed: IndexedRun,
     pub plan: Arc<SearchPlan>,
+    /// Of the searched members.
+    pub positions: Vec<usize>,
     /// For each deleted row, the position of its member and its row there.
     pub deleted_rows: Vec<(usize, u32)>,
     pub hit_mode: HitMode,
@@ -66,6 +68,7 @@ impl RunSearch {
         let result = self.plan.search_run(
             handle.get_access(),
             (layout, members),
+            &self.positions,
             deleted_rows.collect(),
             self.hit_mode,
         )?;

@@ -33,7 +33,7 @@ const MAX_DELETED_ROW_COUNT: u64 = 8_192;
 /// While searches wait longer for a core, the background pool gets none. Without the builds that overload would last.
 const MAX_BACKGROUND_BUILD_QUEUE_DELAY: Duration = Duration::from_millis(20);
 
-/// A run, and the tasks of its members in the search's time range.
+/// A run, and the tasks of those of its members that the search has.
 struct RunTasks {
     indexed: IndexedRun,
     /// Each has the position of its member and its task index.
@@ -105,7 +105,7 @@ impl Execution<'_> {
                     let is_in_range =
                         matches.time_range.overlaps(self.tasks[task_index].entry.summary.time_range);
                     let rows =
-                        is_in_range.then(|| matches.select_segment_rows(layout.get_source_rows(position)));
+                        is_in_range.then(|| matches.select_segment_rows(layout.get_segment_rows(position)));
                     let Some(Some(rows)) = rows else { continue };
                     member_matches.insert(task_index, (rows, matches.time_range));
                 }
@@ -116,7 +116,7 @@ impl Execution<'_> {
         Ok(remaining)
     }
 
-    /// Returns the runs that can serve the search, and the tasks outside them. Forms runs for later searches.
+    /// Returns the runs of the search's tasks, and the tasks outside them. Forms runs for later searches.
     fn group_by_run(&self, task_indexes: &[usize]) -> (Vec<RunTasks>, Vec<(usize, RunRole)>) {
         let (node, wall_time) = (self.node, self.node.environment.get_wall_time());
         let (mut candidates, mut others) = (Vec::new(), Vec::with_capacity(task_indexes.len()));
@@ -160,16 +160,6 @@ impl Execution<'_> {
         for run in form_runs(unassigned, node.config.max_run_segment_count, wall_time) {
             cache.insert_run(run, self.ticket.get_tenant());
         }
-        runs.retain(|run| {
-            let time_range = self.get_run_plan(run).get_time_range();
-            let members = run.indexed.get_run().members.iter();
-            let is_complete =
-                members.filter(|member| member.time_range.overlaps(time_range)).count() == run.members.len();
-            if !is_complete {
-                others.extend(run.members.iter().map(|&(_, task_index)| (task_index, RunRole::None)));
-            }
-            is_complete
-        });
         others.sort_unstable_by_key(|task| task.0);
         (runs, others)
     }
@@ -244,7 +234,13 @@ impl Execution<'_> {
                 && self.select_hit_mode(task) == Some(HitMode::Collect)
         };
         let hit_mode = if run.members.iter().any(may_have_hits) { HitMode::Collect } else { HitMode::Skip };
-        Some(RunSearch { indexed: run.indexed.clone(), plan: plan.clone(), deleted_rows, hit_mode })
+        Some(RunSearch {
+            indexed: run.indexed.clone(),
+            plan: plan.clone(),
+            positions: run.members.iter().map(|member| member.0).collect(),
+            deleted_rows,
+            hit_mode,
+        })
     }
 
     async fn search_run_on_pool(&self, run: &mut RunTasks, search: RunSearch) -> Result<()> {

@@ -388,7 +388,7 @@ async fn runs_name_the_members_that_have_hits_or_rows_to_aggregate() {
 
 #[tokio::test(start_paused = true)]
 async fn only_often_searched_columns_keep_indexes_in_more_than_a_small_share_of_the_cache() {
-    for (run_cache_bytes, is_ample) in [(1 << 30, true), (2 << 20, false)] {
+    for (run_cache_bytes, is_ample) in [(1 << 30, true), (640 << 10, false)] {
         let mut fixture = Fixture::start(1, SearcherConfig { run_cache_bytes, ..Default::default() }).await;
         fixture.add_regular_segments(240).await;
         let mut run_counts = Vec::new();
@@ -409,6 +409,20 @@ async fn only_often_searched_columns_keep_indexes_in_more_than_a_small_share_of_
             if is_ample { run_counts == [20; 3] } else { run_counts[0].max(run_counts[2]) < 10 },
             "{run_counts:?}"
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn run_counts_its_other_members_after_one_has_expired() {
+    let mut fixture = Fixture::start(1, SearcherConfig::default()).await;
+    fixture.add_regular_segments(48).await;
+    for bound in 0..31 {
+        if bound == 30 {
+            fixture.delete_rows(true);
+        }
+        let query = create_range("duration", [None, Some(Literal::from_text((50 + bound).to_string()))]);
+        let [segment_count, run_count, _] = fixture.count_search_steps(query, 1).await;
+        assert!(bound < 29 || (segment_count, run_count) == (1, 4), "{segment_count} segments at {bound}");
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dunlin_core::{HashMap, check_step};
 
-use super::{CodePostings, HeapSize, IndexReader, IndexSource, PackedCodes, RowFilter};
+use super::{CodePostings, HeapSize, IndexReader, PackedCodes, RowFilter};
 use crate::analyzer::{convert_to_str, has_digit};
 use crate::column::{TOKEN_SEPARATOR, WordEncoder};
 use crate::interner::{Interner, StringList, invert_permutation};
@@ -61,10 +61,10 @@ fn decode_number(bits: u64, value_type: ValueType) -> Number {
     }
 }
 
-/// Collects an id for each source row, group by group. A row is only copied: ids are found and counted by stored code.
+/// Collects an id for each row, group by group. A row is only copied: ids are found and counted by stored code.
 #[derive(Default)]
 struct RowIds {
-    /// By source row, an index of `ids`, or `NO_ID`.
+    /// By row, an index of `ids`, or `NO_ID`.
     id_indexes: Vec<u32>,
     /// By the stored codes of all groups.
     ids: Vec<u32>,
@@ -147,7 +147,7 @@ fn is_within_size_limit(interner: &Interner, reader: &IndexReader) -> bool {
 
 impl ColumnCodes {
     /// `order` lists the ids of `row_ids` by their code. The dictionary is left empty.
-    fn from_ids(source: IndexSource, row_ids: RowIds, order: &[u32]) -> Self {
+    fn from_ids(row_ids: RowIds, order: &[u32]) -> Self {
         let RowIds { id_indexes, ids: mut codes_by_index, row_counts, .. } = row_ids;
         let (codes_by_id, entry_count) = (invert_permutation(order), order.len() as u32);
         let convert_id = |id: u32| codes_by_id.get(id as usize).copied().unwrap_or(entry_count);
@@ -159,24 +159,16 @@ impl ColumnCodes {
         let codes_by_index = &codes_by_index[..];
         let convert_index =
             move |index: u32| codes_by_index.get(index as usize).copied().unwrap_or(entry_count);
-        let counts = (id_indexes.len(), entry_count + 1);
-        let rows = match source {
-            IndexSource::Segment(..) => {
-                PackedCodes::from_parts([(0, &id_indexes[..])].into_iter(), counts, convert_index)
-            }
-            IndexSource::Run(layout, _) => {
-                PackedCodes::from_parts(layout.split_values(&id_indexes), counts, convert_index)
-            }
-        };
+        let rows = PackedCodes::from_ids(&id_indexes, entry_count + 1, convert_index);
         (1..row_counts_below.len()).for_each(|code| row_counts_below[code] += row_counts_below[code - 1]);
         let (strings, string_offsets, numbers) = Default::default();
         let value_type = ValueType::String;
         Self { strings, string_offsets, numbers, value_type, rows, row_counts_below }
     }
 
-    fn from_strings(source: IndexSource, row_ids: RowIds, strings: &StringList) -> Self {
+    fn from_strings(row_ids: RowIds, strings: &StringList) -> Self {
         let order = strings.sort_ids();
-        let mut column = Self::from_ids(source, row_ids, &order);
+        let mut column = Self::from_ids(row_ids, &order);
         column.strings.bytes.reserve_exact(strings.bytes.len());
         column.string_offsets.reserve_exact(4 * order.len() + 4);
         column.string_offsets.extend([0; 4]);
@@ -202,7 +194,7 @@ impl ColumnCodes {
                 }) && is_within_size_limit(&interner, reader)
             }))
         })?;
-        Ok(row_ids.map(|row_ids| Self::from_strings(reader.source, row_ids, &interner.strings)))
+        Ok(row_ids.map(|row_ids| Self::from_strings(row_ids, &interner.strings)))
     }
 
     fn from_numbers(reader: &IndexReader, column: ColumnInfo) -> ReadResult<Option<Self>> {
@@ -226,7 +218,7 @@ impl ColumnCodes {
             let mut entries = Vec::from_iter(ids);
             entries.sort_unstable_by_key(|entry| entry.0);
             let (numbers, order): (_, Vec<_>) = entries.into_iter().unzip();
-            Self { numbers, value_type: column.value_type, ..Self::from_ids(reader.source, row_ids, &order) }
+            Self { numbers, value_type: column.value_type, ..Self::from_ids(row_ids, &order) }
         }))
     }
 
@@ -243,7 +235,7 @@ impl ColumnCodes {
                     && is_within_size_limit(&interner, reader)
             }))
         })?;
-        Ok(row_ids.map(|row_ids| Self::from_strings(reader.source, row_ids, &interner.strings)))
+        Ok(row_ids.map(|row_ids| Self::from_strings(row_ids, &interner.strings)))
     }
 
     pub(super) fn into_postings(self) -> dunlin_core::Result<IndexedColumn> {

@@ -8,7 +8,7 @@ use std::ops::{Range, RangeInclusive};
 use dunlin_core::check_step;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{HeapSize, IndexReader, IndexSource, MAX_INDEXED_ROWS};
+use super::{HeapSize, IndexReader, MAX_INDEXED_ROWS};
 use crate::{ColumnInfo, ReadResult, RowGroup};
 
 const ROW_MASK: u32 = MAX_INDEXED_ROWS - 1;
@@ -26,10 +26,9 @@ pub enum ExactValue<'a> {
 pub(super) struct HashedPostings {
     /// Into `entries`, for each bucket and the end. The high bits of a hash select the bucket.
     starts: Vec<u32>,
-    /// The low bits of a hash, then the source row. Those ascend within a bucket.
+    /// The low bits of a hash, then the row. Those ascend within a bucket.
     entries: Vec<u32>,
-    /// Set if no two integers of this range, which has all values, share a bucket and low bits. `entries` then have rows in
-    /// place of source rows.
+    /// Set if no two integers of this range, which has all values, share a bucket and low bits.
     exact_range: Option<RangeInclusive<i64>>,
 }
 
@@ -101,9 +100,6 @@ impl HashedPostings {
         if min <= max {
             hashes.iter_mut().for_each(|hash| *hash = hash_integer(*hash, bucket_count, is_exact));
         }
-        if let (true, IndexSource::Run(layout, _)) = (is_exact, reader.source) {
-            layout.convert_source_rows(&mut rows);
-        }
         let mut starts = vec![0_u32; bucket_count + 1];
         hashes.iter().for_each(|&hash| starts[find_bucket(hash, bucket_count)] += 1);
         (1..starts.len()).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
@@ -146,20 +142,15 @@ impl HashedPostings {
         let hash = self.compute_hash(value);
         let entries = self.get_bucket(hash).iter();
         let candidates = entries.filter(|&entry| entry & !ROW_MASK == hash << ROW_BITS);
+        let candidates = candidates.map(|entry| entry & ROW_MASK);
+        let candidates = Vec::from_iter(candidates.filter(|row| reader.rows.contains(row)));
         if let Some(range) = &self.exact_range {
             let is_in_range = matches!(value, ExactValue::Integer(integer) if range.contains(&integer));
-            let rows = candidates.map(|entry| entry & ROW_MASK);
-            let mut rows = Vec::from_iter(rows.filter(|row| is_in_range && reader.rows.contains(row)));
-            rows.sort();
-            return Ok(rows);
+            return Ok(if is_in_range { candidates } else { Vec::new() });
         }
-        let convert_entry = |entry| (entry & ROW_MASK, reader.source.convert_source_row(entry & ROW_MASK));
-        // Each has its source row and its row.
-        let candidates: Vec<_> =
-            candidates.map(convert_entry).filter(|(_, row)| reader.rows.contains(row)).collect();
-        let find_candidates = |source_rows: Range<u32>| {
-            let count_below = |bound| candidates.partition_point(|candidate| candidate.0 < bound);
-            &candidates[count_below(source_rows.start)..count_below(source_rows.end)]
+        let find_candidates = |rows: Range<u32>| {
+            let count_below = |bound| candidates.partition_point(|&row| row < bound);
+            &candidates[count_below(rows.start)..count_below(rows.end)]
         };
         let (mut rows, mut buffer) = (Vec::new(), Vec::new());
         let visit_group = |group: RowGroup<'_>, first_row: u32, column| {
@@ -177,21 +168,12 @@ impl HashedPostings {
                 _ => false,
             };
             let group_rows = find_candidates(first_row..first_row + group.get_row_count()).iter();
-            rows.extend(
-                group_rows
-                    .filter(|candidate| has_value(candidate.0 - first_row))
-                    .map(|candidate| candidate.1),
-            );
+            rows.extend(group_rows.filter(|&row| has_value(row - first_row)));
             Ok(true)
         };
         if !candidates.is_empty() {
-            reader.source.visit_groups(
-                column,
-                |source_rows| !find_candidates(source_rows).is_empty(),
-                visit_group,
-            )?;
+            reader.source.visit_groups(column, |rows| !find_candidates(rows).is_empty(), visit_group)?;
         }
-        rows.sort();
         Ok(rows)
     }
 }

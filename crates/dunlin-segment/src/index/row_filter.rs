@@ -215,24 +215,23 @@ impl IndexReader<'_> {
         Ok(Bitmap::from_words(words, self.get_row_count()))
     }
 
-    /// The number of matching rows between each two consecutive `bounds`, which ascend from the start of the searched
-    /// rows to their end.
-    pub fn count_rows(&self, filter: RowFilter, bounds: &[u32]) -> Result<Vec<u32>> {
+    /// The number of matching rows in each of `parts`, which ascend within the searched rows and are disjoint.
+    pub fn count_rows(&self, filter: RowFilter, parts: &[Range<u32>]) -> Result<Vec<u32>> {
         if filter.is_full() {
-            return Ok(bounds.windows(2).map(|part| part[1].saturating_sub(part[0])).collect());
+            return Ok(parts.iter().map(|part| part.len() as u32).collect());
         }
-        if let ([condition], 1, &[0, end]) = (&filter.conditions[..], filter.count_parts(), bounds)
-            && end == self.get_row_count()
+        if let ([condition], 1, [part]) = (&filter.conditions[..], filter.count_parts(), parts)
+            && *part == (0..self.get_row_count())
         {
             return Ok(vec![condition.row_count]);
         }
-        let mut counts = vec![0; bounds.len() - 1];
+        let mut counts = vec![0; parts.len()];
         self.visit_blocks(filter, |first_row, matches| {
-            let first_index = bounds[1..].partition_point(|&end| end <= first_row);
-            let parts = counts[first_index..].iter_mut().zip(bounds[first_index..].windows(2));
-            for (count, part) in parts.take_while(|(_, part)| part[0] < first_row + matches.len()) {
+            let first_index = parts.partition_point(|part| part.end <= first_row);
+            let parts = counts[first_index..].iter_mut().zip(&parts[first_index..]);
+            for (count, part) in parts.take_while(|(_, part)| part.start < first_row + matches.len()) {
                 *count += matches.count_ones_in_range(
-                    part[0].saturating_sub(first_row)..part[1].saturating_sub(first_row),
+                    part.start.saturating_sub(first_row)..part.end.saturating_sub(first_row),
                 );
             }
         })?;

@@ -96,14 +96,7 @@ impl IndexSource<'_> {
         }
     }
 
-    pub(super) fn convert_source_row(self, source_row: u32) -> u32 {
-        match self {
-            Self::Segment(..) => source_row,
-            Self::Run(layout, _) => layout.convert_source_row(source_row),
-        }
-    }
-
-    /// Calls `visit` with each row group whose source rows are selected, its first source row and its segment's id of
+    /// Calls `visit` with each row group whose rows are selected, its first row and its segment's id of
     /// `column`, in order. Omits the segments that lack `column`. Returns false as soon as `visit` does.
     pub(super) fn visit_groups(
         self,
@@ -128,12 +121,12 @@ impl IndexSource<'_> {
         };
         let mut is_complete = true;
         for position in 0..segments.get_segment_count() {
-            let source_rows = layout.get_source_rows(position);
-            if is_complete && is_selected(source_rows.clone()) {
+            let rows = layout.get_segment_rows(position);
+            if is_complete && is_selected(rows.clone()) {
                 segments.read_segment(position, &mut |segment, chunks| {
                     let mut columns = segment.find_columns(column.path);
                     if let Some(own) = columns.find(|own| own.value_type == column.value_type) {
-                        is_complete = visit_segment(segment, chunks, source_rows.start, own.id)?;
+                        is_complete = visit_segment(segment, chunks, rows.start, own.id)?;
                     }
                     Ok(())
                 })?;
