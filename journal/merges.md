@@ -93,3 +93,20 @@ ignores that, because an owner that grants read leases no longer sees the search
 One full `tenth` run on separate machines (9daa068, which also has assigned replicas and read leases) **missed both aims**. Merges per line fell from 3.1 to 1.77, commit bytes from 284
 to 244 (aim: 170), and fills from owners from 579 to 357. Fills between searchers rose from 396 to 515, so the total was 885 (target: 350). Why lines were merged more often
 than in the simulation has not been examined. Two candidates are preloaded lines that become an hour old, and indexes whose shards each take under 2,050 lines/s.
+
+## Merges that searches caused
+
+At `tenth` an indexer merged one row per ingested line before the first search, and 3.5 from then on. A trace of one indexer (1,050 written indexes, 20,000 lines/s, one wide search a second) and the policy's simulation showed three causes.
+
+| Change | Before | After | Measured by |
+|---|--:|--:|---|
+| No eager rule for the small segments of a [searched set](wide-searches.md): merges a second | 161 | 23 | The trace, one run each |
+| Its rewrites of a line in indexes of 1 to 10 lines/s | 5.9 | 2.3 | The same |
+| Bytes of all segment versions per line, of which 145 and 133 are builds | 374 | 236 | The same. Partitions landed between the two runs, and lowered the builds from 530 to 331 a second. |
+| Segments of the final size count as arrivals: merges per line at 8,800; 2,400; 240 lines/s | 2.83; 3.09; 3.53 | 2.32; 2.40; 2.98 | Four simulated hours |
+| And `g` = 4 only for segments under 32,768 rows | | 1.75; 2.41; 2.59 | The same |
+
+A busy index looked quiet after each of its merges, because only its old segments were left in the group. Those then merged at `g` = 2. The unit test covered one hour, in which no segment becomes old.
+The first search also changed `g` for large segments, so an incident began with a wave of rewrites of what cold searchers were loading. In the fourth hour the three indexes have 336, 140 and 22 segments, against 332, 107 and 20.
+
+Lines are still rewritten 2.3 to 2.8 times at 880 lines/s and below. Those bytes are few, and fewer merges would leave hundreds of segments.

@@ -102,13 +102,13 @@ pub(crate) fn plan_merges<'a>(
     context: &MergeContext,
 ) -> Vec<Vec<SegmentId>> {
     let window_length = get_window_length(context.retention_seconds);
-    let mut groups = BTreeMap::<(i64, ArrivalClass), Vec<(&Segment, bool)>>::new();
+    let mut groups = BTreeMap::<(i64, ArrivalClass), (Vec<(&Segment, bool)>, Option<Timestamp>)>::new();
     let mut merges = Vec::new();
     for (segment, is_refresh_output) in segments {
         let summary = &segment.entry.summary;
         if u64::from(segment.get_deleted_count()) * 3 > u64::from(summary.row_count) {
             merges.push(vec![summary.id]);
-        } else if context.compute_input_bytes(segment) < context.get_max_bytes(segment) / 2 {
+        } else {
             // Windows far in the future double in length, so that arbitrary timestamps fall into a few.
             let window = match segment.retention_start.saturating_sub(context.now) {
                 distance if distance > MAX_WINDOW_SECONDS as i64 * SECOND => {
@@ -116,12 +116,18 @@ pub(crate) fn plan_merges<'a>(
                 }
                 _ => segment.retention_start.div_euclid(window_length),
             };
-            groups.entry((window, segment.arrival_class)).or_default().push((segment, is_refresh_output));
+            // Segments of the final size also show that the run still grows.
+            let (group, last_arrival) = groups.entry((window, segment.arrival_class)).or_default();
+            *last_arrival = Some(segment.retention_start).max(*last_arrival);
+            if context.compute_input_bytes(segment) < context.get_max_bytes(segment) / 2 {
+                group.push((segment, is_refresh_output));
+            }
         }
     }
-    for ((window, arrival_class), mut group) in groups.into_iter().filter(|(_, group)| group.len() > 1) {
+    for ((window, arrival_class), (mut group, last_arrival)) in
+        groups.into_iter().filter(|(_, (group, _))| group.len() > 1)
+    {
         group.sort_by_key(|(segment, _)| (segment.entry.summary.time_range.end, segment.get_id()));
-        let last_arrival = group.iter().map(|(segment, _)| segment.retention_start).max().unwrap_or_default();
         let window_end = window.saturating_add(1).saturating_mul(window_length);
         let mut add_merges = |run: Vec<(&Segment, bool)>, growth_factor, floor_rows| {
             let run: Vec<_> = run.into_iter().map(|(segment, _)| segment).collect();
@@ -136,7 +142,7 @@ pub(crate) fn plan_merges<'a>(
         };
         if context.now.saturating_sub(window_end) > QUIET_PERIOD {
             add_merges(group, 1, 1);
-        } else if context.now.saturating_sub(last_arrival) > QUIET_PERIOD {
+        } else if context.now.saturating_sub(last_arrival.unwrap_or_default()) > QUIET_PERIOD {
             add_merges(group, 2, FLOOR_ROWS);
         } else {
             if arrival_class == ArrivalClass::Current {
@@ -149,10 +155,12 @@ pub(crate) fn plan_merges<'a>(
                 add_merges(refreshed, REFRESH_INPUT_COUNT, u32::MAX.into());
                 add_merges(merged, 8, FLOOR_ROWS);
             }
-            match context.is_searched {
-                true => add_merges(group, 4, FLOOR_ROWS),
-                false => add_merges(group, 8, 1),
-            }
+            // Searches change the rule only for small segments, so the start of an incident starts no wave of rewrites.
+            let is_small = |(segment, _): &mut (&Segment, bool)| {
+                context.is_searched && count_live_rows(segment) < FINAL_RECENT_ROWS
+            };
+            add_merges(group.extract_if(.., is_small).collect(), 4, FLOOR_ROWS);
+            add_merges(group, 8, 1);
         }
     }
     merges
@@ -281,6 +289,28 @@ mod tests {
             );
             assert!(merges_per_line <= max_merges_per_line && max_count <= max_segment_count);
         }
+    }
+
+    #[test]
+    fn rewrites_the_old_rows_of_a_busy_index_once() {
+        let (mut simulation, mut random) = (Simulation::default(), fastrand::Rng::with_seed(1));
+        let mut line_count = 0;
+        for second in (0..4 * 3_600).step_by(2) {
+            let row_count = random.u32(14_000..=21_000);
+            line_count += u64::from(row_count);
+            simulation.add_segment(row_count, second * SECOND);
+            simulation.run_merges(true, second * SECOND);
+        }
+        assert!(simulation.merged_rows < 2 * line_count, "{} of {line_count}", simulation.merged_rows);
+    }
+
+    #[test]
+    fn first_search_rewrites_no_large_segments() {
+        let mut simulation = Simulation::default();
+        (0..7).for_each(|second| simulation.add_segment(100_000, second * SECOND));
+        simulation.add_segment(1, 7_200 * SECOND);
+        [false, true].into_iter().for_each(|is_searched| simulation.run_merges(is_searched, 7_200 * SECOND));
+        assert_eq!(simulation.merged_rows, 0);
     }
 
     #[test]
