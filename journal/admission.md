@@ -25,6 +25,9 @@ load generator's bounded connections held the queue instead, so its searches tim
 - **One slot per core starved searches on a slow runtime.** On separate machines a searcher queued for 1,747 s in total
   while it used 3.6 s of search CPU. The log fits one grant per pass of the runtime's queue, at 50-100 ms a pass. Slots are
   now added while hand-offs are slow: in a unit test, 500 searches need at most 15 passes.
+- **One slot per core also idled a searcher with several cores.** In an overload of `hot-index`, nearly all 38 searchers were about 30% idle, each with 100 to 300 requests in progress. The inline lane now has two slots per core there.
+  With 300 connections on 2 cores that the client shared, two runs each, a searcher used 1.20 to 1.26 cores before and 1.45 to 1.60 after, and answered 8 to 11% more. One further measurement after it, 0.81 cores, was an outlier that we
+  attribute to the host. Three slots gained nothing more, and raised a bystander's median from 3 to 5 ms.
 - **Parked searches each retried their view check**, about a million times per owner during false failovers. One probe per
   shard and node now asks for all of them.
 - **A fixed probe delay of 30 ms** caused 2,000-2,800 hedges per searcher under overload, and each false suspicion sent a

@@ -106,6 +106,12 @@ const PASSES_PER_SEARCH: u32 = 4;
 const MAX_BOUNDED_QUEUE_DELAY: Duration = Duration::from_secs(1);
 const MAX_INLINE_SLOTS_PER_CORE: usize = 256;
 
+/// With several cores, a granted slot waits in the queue of the thread that released it, or for another thread to wake. So
+/// one slot per core would leave a third of them idle. See `journal/admission.md`.
+fn count_min_inline_slots(core_count: usize) -> usize {
+    if core_count > 1 { 2 * core_count } else { 1 }
+}
+
 /// Where work runs. The lanes have separate slots, so a long scan never holds up a short search.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
@@ -373,7 +379,7 @@ impl LaneState {
         let search_time = (self.busy_time - busy_time) / core_count as u32;
         self.slot_count = match now - grant_time > search_time * 2 + SLICE_DURATION {
             true => (self.slot_count + 1).min(core_count * MAX_INLINE_SLOTS_PER_CORE),
-            false => (self.slot_count - 1).max(core_count),
+            false => (self.slot_count - 1).max(count_min_inline_slots(core_count)),
         };
         self.grant_slots(now);
     }
@@ -384,7 +390,9 @@ impl Scheduler {
         let work = WorkInProgress::new(config.max_queue_delay, environment.get_core_count());
         let mut state = State { work, ..State::default() };
         state.lanes.iter_mut().for_each(|lane| lane.slot_count = environment.get_core_count());
-        state.lanes[Lane::Inline as usize].is_inline = true;
+        let inline_lane = &mut state.lanes[Lane::Inline as usize];
+        (inline_lane.is_inline, inline_lane.slot_count) =
+            (true, count_min_inline_slots(environment.get_core_count()));
         Arc::new(Self {
             environment,
             max_admitted_count: config.max_admitted_searches,
