@@ -50,7 +50,7 @@ Its homes have many replicas each, so a planner that put neighbouring homes on t
 ## Hedges in a surge
 
 Each entry node may hedge 50 late searches before its budget binds, and a large tier has many entry nodes. So nearly every search of a newly hot index also went to its other saturated replica: the planner saw 420 requests a second for 175 searches.
-A second root now starts such a search only when no first attempt of its tenant is queued, or after 1 s. In a model of two schedulers at 1.5 times their capacity for 1 s, 750 searches of two steps ran 1,573 steps instead of 2,266,
+A second root or leaf now starts such a request only when no first attempt of its tenant is queued, or after 1 s. In a model of two schedulers at 1.5 times their capacity for 1 s, 750 searches of two steps ran 1,573 steps instead of 2,266,
 and the longest took 0.6 s instead of 1.3 (`hedges_add_no_work_to_saturated_searchers`). Refusing the hedge was rejected: the search would then fail if its first root had stopped.
 
 ## Wrong guess: cheap searches wait behind a saturated tenant

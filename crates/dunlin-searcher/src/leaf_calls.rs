@@ -7,9 +7,25 @@ use dunlin_core::{MonotonicTime, NodeId, Result};
 use dunlin_protocol::Rpc;
 use dunlin_scheduler::{LeafTimes, Phase, Ticket};
 
-use crate::messages::{LeafResponse, ShardSearchResponse};
+use crate::messages::{LeafRequest, LeafResponse, RequestHeader, ShardSearchRequest, ShardSearchResponse};
 use crate::node::SearcherNode;
 use crate::peers::{AttemptError, Hedging, Reply};
+
+pub(crate) trait LeafCall: Clone {
+    fn get_header_mut(&mut self) -> &mut RequestHeader;
+}
+
+impl LeafCall for LeafRequest {
+    fn get_header_mut(&mut self) -> &mut RequestHeader {
+        &mut self.header
+    }
+}
+
+impl LeafCall for ShardSearchRequest {
+    fn get_header_mut(&mut self) -> &mut RequestHeader {
+        &mut self.header
+    }
+}
 
 pub(crate) trait TimedResponse {
     fn get_times(&self) -> LeafTimes;
@@ -49,13 +65,14 @@ impl Drop for CallTimer<'_> {
 impl SearcherNode {
     /// Sends `request` to `candidates`, as [`crate::peers::Peers::run_hedged`] does. This node's attempt awaits `serve`.
     pub(crate) async fn call_leaf<
+        'a,
         T: TimedResponse,
-        R: Rpc<Response = Reply<T>>,
+        R: Rpc<Response = Reply<T>> + LeafCall,
         F: Future<Output = Result<T>>,
     >(
         &self,
         ticket: &Ticket,
-        (candidates, hedging): (&[Arc<Member>], Hedging),
+        (candidates, hedging): (&'a [Arc<Member>], Hedging),
         request: &R,
         serve: impl Fn() -> F,
     ) -> Result<T> {
@@ -67,9 +84,15 @@ impl SearcherNode {
             leaf: candidates.first().map(|member| member.id),
             times: None,
         };
-        let attempt = |member| async move {
+        let first_node = timer.leaf;
+        let attempt = |member: &'a Arc<Member>| async move {
             let start_time = environment.get_monotonic_time();
-            let response = self.call_or_serve(member, request, serve()).await?;
+            let hedge = (Some(member.id) != first_node).then(|| {
+                let mut hedge = Box::new(request.clone());
+                hedge.get_header_mut().is_hedge = true;
+                hedge
+            });
+            let response = self.call_or_serve(member, hedge.as_deref().unwrap_or(request), serve()).await?;
             let mut times = response.get_times();
             times.extend_total_time(Phase::Transit, environment.get_monotonic_time() - start_time);
             Ok((member.id, times, response))

@@ -87,6 +87,8 @@ pub(crate) struct RequestHeader {
     pub priority: SearchPriority,
     /// See `Ticket::set_bounded`.
     pub is_bounded: bool,
+    /// See `Ticket::with_hedge`.
+    pub is_hedge: bool,
     /// Until the search's deadline, when the request was created.
     pub remaining_time: Duration,
     pub max_source_bytes: Option<usize>,
@@ -123,7 +125,7 @@ pub(crate) struct LeafResponse {
 declare_rpc!(303, LeafRequest => Reply<LeafResponse>, policy = Refusable);
 
 /// Asks for a search of `index` on `shard`, on a view that the receiver takes.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ShardSearchRequest {
     pub header: RequestHeader,
     pub request: Arc<SearchRequest>,

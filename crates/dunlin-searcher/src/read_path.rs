@@ -105,6 +105,7 @@ impl SearcherNode {
             class: ticket.get_class(),
             priority: ticket.priority,
             is_bounded: ticket.is_bounded(),
+            is_hedge: false,
             remaining_time: deadline - self.environment.get_monotonic_time(),
             max_source_bytes: ticket.limits.max_source_bytes,
             failed_prefixes: ticket.get_failed_prefixes(),
@@ -116,6 +117,7 @@ impl SearcherNode {
         ticket.set_class(header.class);
         ticket.set_bounded(header.is_bounded);
         Ok(ticket
+            .with_hedge(header.is_hedge)
             .with_search_id(header.search_id)
             .with_timeout(Some(header.remaining_time))
             .with_source_limit(header.max_source_bytes)

@@ -29,7 +29,7 @@ use crate::config::RECENT_SPAN;
 use crate::dispatch::TaskGroup;
 use crate::fetch::FETCH_GRACE_PERIOD;
 use crate::leaf::{Execution, is_segment_failure};
-use crate::leaf_calls::TimedResponse;
+use crate::leaf_calls::{LeafCall, TimedResponse};
 use crate::load_meter::RequestCost;
 use crate::messages::{LeafResponse, RequestHeader, SegmentTask};
 use crate::node::SearcherNode;
@@ -78,7 +78,7 @@ struct PartitionShard {
 }
 
 /// Asks for a search of `indexes` on `shards`, on views that the receiver takes.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PartitionSearchRequest {
     header: RequestHeader,
     request: Arc<SearchRequest>,
@@ -111,6 +111,12 @@ pub(crate) struct PartitionSearchResponse {
 }
 
 declare_rpc!(331, PartitionSearchRequest => Reply<PartitionSearchResponse>, policy = Refusable);
+
+impl LeafCall for PartitionSearchRequest {
+    fn get_header_mut(&mut self) -> &mut RequestHeader {
+        &mut self.header
+    }
+}
 
 impl TimedResponse for PartitionSearchResponse {
     fn get_times(&self) -> LeafTimes {
