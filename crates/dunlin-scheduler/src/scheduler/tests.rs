@@ -392,3 +392,14 @@ async fn hedges_add_no_work_to_saturated_searchers() {
     let [unmarked, marked] = [run_hedged_burst(false).await, run_hedged_burst(true).await];
     assert!(unmarked.0 > 2_200 && marked.0 < 1_600, "{unmarked:?} {marked:?}");
 }
+
+#[tokio::test]
+async fn each_of_several_cores_has_a_second_search_ready() {
+    let scheduler = Scheduler::new(Environment::create_production(), &SchedulerConfig::default());
+    let (core_count, ticket) = (
+        scheduler.environment.get_core_count(),
+        scheduler.admit_search(1, SearchPriority::default()).unwrap(),
+    );
+    let slots = Vec::from_iter(std::iter::from_fn(|| ticket.acquire_slot(Lane::Inline).now_or_never()));
+    assert_eq!(slots.len(), if core_count == 1 { 1 } else { 2 * core_count });
+}
