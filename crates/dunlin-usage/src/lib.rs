@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_catalog::CatalogClient;
-use dunlin_cluster::{Membership, RpcServer};
+use dunlin_cluster::{ClusterState, Membership, RpcServer};
 use dunlin_core::{Day, Environment, Result, TaskGuard, UsageCounters, format_error};
 use dunlin_protocol::Rpc;
 use dunlin_store::{Store, layout};
@@ -138,10 +138,19 @@ impl UsageService {
         let attempts = async {
             loop {
                 if let Some(collector) = find_collector(&membership.get_state()) {
-                    match membership.get_rpc_client().call(&collector.rpc_address, request, timeout / 2).await
-                    {
-                        Ok(response) => return response,
-                        Err(error) => cause = error.message,
+                    // A repeated flush would wait for a further round, so only a new collector ends an attempt.
+                    let is_replaced = |state: &ClusterState| {
+                        find_collector(state).is_none_or(|current| current.id != collector.id)
+                    };
+                    tokio::select! {
+                        biased;
+                        result = membership.get_rpc_client().call(&collector.rpc_address, request, timeout) => {
+                            match result {
+                                Ok(response) => return response,
+                                Err(error) => cause = error.message,
+                            }
+                        }
+                        _ = membership.wait_until(is_replaced) => {}
                     }
                 }
                 environment.sleep(RETRY_DELAY).await;

@@ -92,6 +92,12 @@ async fn flush_neither_awaits_nor_reuses_an_earlier_listing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn flush_may_use_its_whole_timeout() {
+    let (cluster, _removed_node) = start_cluster_with_slow_listings(6_000).await;
+    cluster.nodes[2].usage.flush_usage().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn overlapping_flushes_succeed() {
     let (cluster, _removed_node) = start_cluster_with_slow_listings(3_500).await;
     let node = &cluster.nodes[2];
@@ -106,7 +112,7 @@ async fn overlapping_flushes_succeed() {
 
 #[tokio::test(start_paused = true)]
 async fn collects_final_batches_while_listings_exceed_the_flush_timeout() {
-    for (latency_ms, flush_count) in [(4_500, 0), (4_500, 200), (12_000, 0)] {
+    for (latency_ms, flush_count) in [(4_500, 0), (4_500, 200), (8_500, 200), (12_000, 0)] {
         let (cluster, removed_node) = start_cluster_with_slow_listings(latency_ms).await;
         removed_node.usage.upload_final_batches(true).await.unwrap();
         join_all((0..flush_count).map(|_| cluster.nodes[2].usage.flush_usage())).await;
