@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dunlin_cache::ByteCache;
-use dunlin_cache::{BoundedCache, create_cache};
 use dunlin_core::{
     ChunkRange, Error, ErrorKind, HashMap, HashSet, Result, SegmentId, SegmentSummary, TimeRange, Timestamp,
     format_error,
@@ -193,7 +192,6 @@ pub(crate) struct SegmentReads {
     pub loader: Arc<ChunkLoader>,
     pub working_set: WorkingSet,
     pub column_indexes: ColumnIndexCache,
-    readers: BoundedCache<SegmentId, Arc<SegmentReader>>,
     /// For older segments, which wait for the store, and for large and small rounds of recent ones.
     pinned_kib: [Semaphore; 3],
     /// The capacity of each of them.
@@ -206,7 +204,6 @@ impl SegmentReads {
             loader,
             working_set: WorkingSet::default(),
             column_indexes: ColumnIndexCache::new(config),
-            readers: create_cache(config.reader_cache_bytes, |reader| reader.get_memory_size()),
             pinned_kib: [(); 3].map(|()| Semaphore::new(PINNED_KIB_PER_CORE * core_count)),
             max_pinned_kib: PINNED_KIB_PER_CORE * core_count,
         })
@@ -290,18 +287,18 @@ impl SegmentReads {
 
     /// Frees the caches' room for `segment`. Eviction alone would drop rarely searched live segments first.
     pub(crate) fn remove_segment(&self, segment: SegmentId) {
-        self.readers.remove(&segment);
+        self.loader.readers.remove(&segment);
         self.column_indexes.remove_segment(segment);
         self.working_set.remove_segment(segment);
         self.loader.cache.remove_segment(segment);
     }
 
     pub(crate) fn count_reader_bytes(&self) -> u64 {
-        self.readers.weight()
+        self.loader.readers.weight()
     }
 
     pub(crate) fn find_open_reader(&self, job: &SegmentJob) -> Option<Arc<SegmentReader>> {
-        job.reader.clone().or_else(|| self.readers.get(&job.entry.summary.id))
+        job.reader.clone().or_else(|| self.loader.readers.get(&job.entry.summary.id))
     }
 
     fn open_reader(&self, job: &mut SegmentJob) -> Result<Option<Arc<SegmentReader>>> {
@@ -321,12 +318,12 @@ impl SegmentReads {
 
     fn parse_footer(&self, summary: &SegmentSummary, footer: Bytes) -> Result<Arc<SegmentReader>> {
         let reader = Arc::new(SegmentReader::open(summary, footer)?);
-        self.readers.insert(summary.id, reader.clone());
+        self.loader.readers.insert(summary.id, reader.clone());
         Ok(reader)
     }
 
     fn open_from_memory(&self, summary: &SegmentSummary) -> ReadResult<Arc<SegmentReader>> {
-        if let Some(reader) = self.readers.get(&summary.id) {
+        if let Some(reader) = self.loader.readers.get(&summary.id) {
             return Ok(reader);
         }
         let footer = self.loader.cache.get_from_memory(summary.id, summary.footer);

@@ -241,7 +241,8 @@ impl Searcher {
             Arc::new(Member::new(membership.get_node_id(), Role::Searcher, server.get_address().clone()));
         let peers = Peers::new(environment, membership, &config);
         let scheduler = Scheduler::new(environment.clone(), &config.scheduler);
-        let loader = ChunkLoader::new(peers.clone(), store, cache, scheduler.clone());
+        let loader =
+            ChunkLoader::new(peers.clone(), store, cache, scheduler.clone(), config.reader_cache_bytes);
         let cell_cache_bytes = config.result_cache_bytes / 4;
         let node = Arc::new_cyclic(|weak_self| SearcherNode {
             weak_self: weak_self.clone(),

@@ -6,6 +6,7 @@
 //! saturated.
 
 mod background;
+mod neighbors;
 mod sources;
 mod store;
 mod tree;
@@ -15,11 +16,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_cache::{ByteCache, InsertOptions};
+use dunlin_cache::{BoundedCache, ByteCache, InsertOptions, create_cache};
 use dunlin_core::{ChunkRange, HashMap, MonotonicTime, Result, SegmentId, Timestamp, format_error};
 use dunlin_protocol::{SegmentEntry, SegmentLocation, declare_rpc};
 use dunlin_scheduler::{Phase, Scheduler, Ticket};
-use dunlin_segment::verify_chunk;
+use dunlin_segment::{SegmentReader, verify_chunk};
 use dunlin_store::Store;
 use dunlin_store::layout::format_data_key;
 use futures::future::{Either, join_all};
@@ -51,6 +52,8 @@ pub(crate) struct SegmentSource {
     pub location: SegmentLocation,
     pub placement: SegmentPlacement,
     pub byte_count: u64,
+    /// All chunks of its identifier filter, which have one length.
+    pub filter: ChunkRange,
     /// Whether it has rows of about the last hour.
     pub is_recent: bool,
     /// Its reads are among too many to duplicate, so they leave the hedge budget to the fetch that follows.
@@ -144,11 +147,13 @@ pub(crate) enum FillCause {
 impl SegmentSource {
     pub(crate) fn new(entry: &SegmentEntry, placement: SegmentPlacement, wall_time: Timestamp) -> Self {
         let (summary, location) = (&entry.summary, entry.location);
+        let length = summary.filter_chunk_length.saturating_mul(summary.filter_chunk_count.into());
         Self {
             segment: summary.id,
             location,
             placement,
             byte_count: summary.byte_count,
+            filter: ChunkRange { offset: summary.footer.offset.saturating_sub(length.into()), length },
             is_recent: location == SegmentLocation::Fresh
                 || summary.time_range.end >= wall_time.saturating_sub(RECENT_SPAN),
             is_in_large_scan: false,
@@ -205,6 +210,10 @@ pub(crate) struct ChunkLoader {
     pub peers: Arc<Peers>,
     pub store: Store,
     pub cache: ByteCache,
+    /// Parsed footers.
+    pub readers: BoundedCache<SegmentId, Arc<SegmentReader>>,
+    claims: neighbors::ChunkClaims,
+    neighbor_kib: Semaphore,
     loads: Mutex<HashMap<LoadKey, RunningLoad>>,
     scheduler: Arc<Scheduler>,
     budget: BackgroundBudget,
@@ -228,6 +237,7 @@ impl ChunkLoader {
         store: Store,
         cache: ByteCache,
         scheduler: Arc<Scheduler>,
+        reader_cache_bytes: u64,
     ) -> Arc<Self> {
         let register = |name, help| peers.environment.register_metric(name, help, Counter::default());
         let metrics = FillMetrics {
@@ -250,9 +260,14 @@ impl ChunkLoader {
             corrupt_count: register("fill_corrupt_chunks", "Chunks that failed their checksum"),
         };
         Arc::new(Self {
+            neighbor_kib: Semaphore::new(
+                neighbors::PENDING_NEIGHBOR_KIB_PER_CORE * peers.environment.get_core_count(),
+            ),
             peers,
             store,
             cache,
+            readers: create_cache(reader_cache_bytes, |reader| reader.get_memory_size()),
+            claims: Default::default(),
             loads: Mutex::default(),
             scheduler,
             budget: BackgroundBudget::default(),

@@ -11,7 +11,7 @@ use dunlin_store::{ReadOptions, ReadPriority};
 use futures::future::join_all;
 
 use super::sources::FailedLoads;
-use super::{ChunkLoader, ChunkRead, StoreAccess};
+use super::{ChunkLoader, ChunkRead, FillCause, StoreAccess};
 
 /// Chunks at most this far apart are read with one request. The gap takes 1.3 ms at 100 MB/s.
 const MAX_GAP_BYTES: u64 = 128 << 10;
@@ -39,6 +39,8 @@ struct StoredChunk {
     load: ChunkRead,
     object: ObjectId,
     offset: u64,
+    /// No load has asked for it.
+    is_neighbor: bool,
 }
 
 impl StoredChunk {
@@ -52,14 +54,50 @@ fn get_range_end(chunks: &[StoredChunk]) -> u64 {
 }
 
 impl ChunkLoader {
+    /// `loads` are of one age class and `store_access`, and not empty.
     pub(super) async fn load_from_store(&self, loads: &[ChunkRead]) -> FailedLoads {
+        if !loads[0].source.is_recent {
+            return self.load_ranges(loads, &[]).await;
+        }
+        let (mut unclaimed, mut claimed) = (Vec::new(), Vec::new());
+        for load in loads.iter().filter(|load| !self.complete_from_memory(load)) {
+            match self.claims.find_claim(load) {
+                Some(end) => claimed.push((*load, end)),
+                None => unclaimed.push(*load),
+            }
+        }
+        let (neighbors, _permits) = match loads[0].store_access {
+            StoreAccess::Allowed => self.list_neighbors(&unclaimed),
+            _ => Default::default(),
+        };
+        let load_claimed = async {
+            let mut remaining = Vec::new();
+            for (load, end) in claimed {
+                _ = end.await;
+                remaining.extend(Some(load).filter(|load| !self.complete_from_memory(load)));
+            }
+            self.load_ranges(&remaining, &[]).await
+        };
+        let (failed, failed_claimed) = futures::join!(self.load_ranges(&unclaimed, &neighbors), load_claimed);
+        [failed, failed_claimed].concat()
+    }
+
+    /// Returns whether another load has cached the chunk.
+    fn complete_from_memory(&self, load: &ChunkRead) -> bool {
+        let bytes = self.cache.get_from_memory(load.source.segment, load.chunk);
+        bytes.map(|bytes| self.complete_load(load, Ok((bytes, Phase::StoreLoad)))).is_some()
+    }
+
+    /// Also caches those of `neighbors` that need no further request.
+    async fn load_ranges(&self, loads: &[ChunkRead], neighbors: &[ChunkRead]) -> FailedLoads {
         let (mut chunks, mut failed) = (Vec::new(), Vec::new());
-        for &load in loads {
+        for (index, &load) in loads.iter().chain(neighbors).enumerate() {
             match load.source.location {
                 SegmentLocation::Committed { object, offset } => chunks.push(StoredChunk {
                     load,
                     object,
                     offset: offset.saturating_add(load.chunk.offset),
+                    is_neighbor: index >= loads.len(),
                 }),
                 SegmentLocation::Fresh => failed.push((
                     load,
@@ -79,6 +117,7 @@ impl ChunkLoader {
                 range_start.take_if(|_| !is_adjacent);
                 is_adjacent
             })
+            .filter(|range| range.iter().any(|chunk| !chunk.is_neighbor))
             .collect();
         let count_bytes = |range: &[StoredChunk]| get_range_end(range) - range[0].offset;
         let may_duplicate = !loads.iter().any(|load| load.source.is_in_large_scan);
@@ -116,12 +155,14 @@ impl ChunkLoader {
 
     /// `chunks` are of one object, ascending and not empty.
     async fn load_range(&self, chunks: &[StoredChunk], is_duplicated: bool) -> FailedLoads {
-        let StoredChunk { load: first, object, offset: start } = chunks[0];
+        let StoredChunk { load: first, object, offset: start, .. } = chunks[0];
         let end = get_range_end(chunks);
         let key = format_data_key(first.source.segment.shard, object.epoch, object.number);
         let is_urgent = first.source.is_recent && first.store_access != StoreAccess::Preferred;
         let priority = if is_urgent { ReadPriority::High } else { ReadPriority::Normal };
         self.metrics.recent_store_reads.inc_by(is_urgent.into());
+        // No search waits for a read of a lower priority.
+        let _claim = is_urgent.then(|| self.claims.claim_chunks(chunks.iter().map(|chunk| chunk.load)));
         let options = ReadOptions { priority, is_duplicated };
         let range =
             self.store.get_data_range(&key, object.number, start..end, options).await.map_err(|error| {
@@ -135,10 +176,14 @@ impl ChunkLoader {
                 let range = (chunk.offset - start) as usize..(chunk.get_end() - start) as usize;
                 let bytes = Bytes::copy_from_slice(&bytes[range]);
                 self.metrics.store_bytes.inc_by(bytes.len() as u64);
+                if chunk.is_neighbor {
+                    let labels = chunk.load.source.list_labels(FillCause::Warming);
+                    self.metrics.missed_bytes.get_or_create(&labels).inc_by(bytes.len() as u64);
+                }
                 self.accept_bytes(&chunk.load, bytes, Phase::StoreLoad)
                     .map_err(|error| error.add_context(format_args!("object [{key}] is corrupt")))
             });
-            accepted.err().map(|error| (chunk.load, error))
+            accepted.err().filter(|_| !chunk.is_neighbor).map(|error| (chunk.load, error))
         };
         chunks.iter().filter_map(accept_chunk).collect()
     }

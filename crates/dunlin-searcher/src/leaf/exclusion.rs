@@ -95,6 +95,7 @@ impl Execution<'_> {
             },
             byte_count: directory.get_byte_count(),
             is_recent: false,
+            filter: dunlin_core::ChunkRange { offset: 0, length: 0 },
             is_in_large_scan: false,
         };
         let reads =

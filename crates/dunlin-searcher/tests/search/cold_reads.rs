@@ -65,3 +65,25 @@ async fn scan_that_exceeds_a_round_reads_fewer_bytes() {
     // The three older segments have no hit, so their timestamps and sequence numbers are left unread.
     assert!(byte_counts[1] + 3 * 40_000 < byte_counts[0], "{byte_counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn lookups_read_a_recent_filter_with_one_request_however_many_partitions_they_need() {
+    let config = SearcherConfig { warms_homes: false, ..SearcherConfig::default() };
+    let (mut cluster, index) = (TestCluster::start(1, config).await, create_index(1, &[1]));
+    cluster.add_segment(&index, 1, 200_000, Residence::StoreOnly).await;
+    // The first reads are sent twice.
+    let max_request_count = cluster.backend.get_request_count() + 8;
+    let look_up_trace = async |number: u64| {
+        let mut call = create_call(&[&index]);
+        call.request.query =
+            create_term_query("trace", &format!("{:016x}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+        assert_eq!(read_answer(&cluster.client.search(call).await.unwrap()).0, 0);
+    };
+    futures::future::join_all((1..5).map(look_up_trace)).await;
+    let bytes_from_store = cluster.sum_statuses(|status| status.bytes_from_store);
+    for number in 5..20 {
+        look_up_trace(number).await;
+    }
+    assert!(cluster.backend.get_request_count() <= max_request_count);
+    assert_eq!(cluster.sum_statuses(|status| status.bytes_from_store), bytes_from_store);
+}
