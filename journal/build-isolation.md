@@ -6,7 +6,7 @@ Running the limit scenarios beside a second tenant showed what they had hidden a
 build. Once their tenant searched them, the other tenant's searches of that shard waited 7 s for a view (`view_ms` in the slow log). There were three
 queues in which one tenant waited for another:
 
-1. An advance built every searched index before it raised the shard's visible sequence number, and views wait once that is 2 s old.
+1. An advance built every searched index before it raised the shard's visible sequence number, and views waited once that was 2 s old.
 2. The foreground pool had one thread per core and one queue. Two builds of 16 MiB filled a two-core indexer for seconds.
 3. One permit for background builds was held for an index's whole backlog.
 

@@ -54,7 +54,7 @@ Checks per search on the plateau, renewals included, with 4,000 services:
 
 ## Limits
 
-- All indexes of a leased shard become searchable 150 ms later (1.15 s at most, from 1.0), because the shard has one visible sequence number.
+- All indexes of a leased shard become searchable 150 ms later (1.15 s at most, from 1.0, and [more on a noisy owner](owner-capacity.md#leases)), because the shard has one visible sequence number.
 - A forced advance waits for a silent holder until its lease ends: up to 1.3 s, or 1.8 s at a slow owner. That holder then gets no lease on the shard for 10 s.
 - Five forced advances in 2 s suspend the shard's leases for 10 s, whichever index caused them. Its searches then check as before.
 - An owner that runs for 100 ms of every 500 ms still sets the p99 until it is ejected.

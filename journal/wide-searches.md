@@ -31,7 +31,7 @@ With 40,000 indexes at 20 searches a second, 28 to 41% of another key's searches
    in the background, with 2 bytes per key, and the root keeps it beside its view. The leaves then get only the segments that may match.
 5. **Admission** (`client/wide_admission.rs`). From 512 indexes on, a tenant's searches queue on the receiving node by their index count.
    From 8,192 on they run as heavy searches, at low priority.
-6. Indexes of a searched set merge segments under 1,024 rows at a factor of 4. Aggregations visit a set in the order of its names, and fill
+6. Indexes of a searched set merged segments under 1,024 rows at a factor of 4, [until partitions](merges.md#merges-that-searches-caused). Aggregations visit a set in the order of its names, and fill
    the result cache only when they recur.
 
 ## Measurements
