@@ -26,7 +26,7 @@ Now a token bucket follows the current cores, and falls to a quarter while the l
 **That version protected the log and made searches worse.** We had treated the store as an unlimited second source, but its limit is requests: 4,400 a second in that profile. A batch of 50 footers was declined as one large request, and became 50 reads of the store.
 A host's pauses also counted as lag, so owners sent about half of their budget. Other changes in the same build added small reads.
 
-The owner now decides for each run of adjacent chunks. The rate is 48 MB/s per core, and only 50 ms of lag lowers it. In namespaces, with 60 MB/s links that this budget exceeds, the worst window's acknowledgement p99 was 655 ms and no bulk failed.
+The owner now decides for each run of adjacent chunks, and serves whole small segments first, since each costs a request of its own. The rate is 48 MB/s per core, and only 50 ms of lag lowers it. In namespaces, with 60 MB/s links that this budget exceeds, the worst window's acknowledgement p99 was 655 ms and no bulk failed.
 Cold searchers read the store 2.3 times per search, against 4.7 in a run of the first version at half the search rate and with a higher request limit. That is no controlled comparison.
 
 | Considered | Why not |

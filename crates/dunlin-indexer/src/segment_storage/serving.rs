@@ -22,6 +22,7 @@ const OVERHEAD_BYTES: u64 = 8 << 10;
 const MAX_GAP_BYTES: u64 = 16 << 10;
 /// The segments that accompany one response's views. They are compressed in about a millisecond.
 const MAX_NEW_SEGMENT_BYTES: u64 = 256 << 10;
+const MAX_SMALL_SEGMENT_BYTES: u32 = 256 << 10;
 /// The budget holds the bytes of this period.
 const BURST_PERIOD: Duration = Duration::from_millis(250);
 /// A read needs this multiple of its bytes in the budget, or half of a full one. Large reads therefore leave a reserve
@@ -33,6 +34,14 @@ const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(50);
 const SHARE_DECREASE_FACTOR: f64 = 0.9;
 const SHARE_INCREMENT: f64 = 0.03;
 const MIN_SHARE: f64 = 0.25;
+
+#[derive(Clone, Copy, PartialEq)]
+enum ReadClass {
+    Fresh,
+    /// One chunk at offset 0, which is nearly always a whole small segment. No other read would share its store request.
+    StoredSegment,
+    StoredPart,
+}
 
 /// A token bucket.
 pub(super) struct ServingBudget {
@@ -46,18 +55,24 @@ impl ServingBudget {
         Self { bytes_per_second, available_bytes: f64::INFINITY, refill_time: MonotonicTime::default() }
     }
 
-    /// Returns false, and takes nothing, if `is_optional` and the budget is too low.
-    fn take_bytes(&mut self, byte_count: u64, is_optional: bool, now: MonotonicTime) -> bool {
+    /// Returns false, and takes nothing, if the budget is too low for `class`.
+    fn take_bytes(&mut self, byte_count: u64, class: ReadClass, now: MonotonicTime) -> bool {
         let capacity = self.bytes_per_second * BURST_PERIOD.as_secs_f64();
         let elapsed = now - std::mem::replace(&mut self.refill_time, now);
         self.available_bytes =
             capacity.min(self.available_bytes + self.bytes_per_second * elapsed.as_secs_f64());
         let byte_count = byte_count as f64;
-        if is_optional && self.available_bytes < (byte_count * RESERVE_FACTOR).min(capacity / 2.0) {
+        let required_bytes = match class {
+            ReadClass::Fresh => f64::NEG_INFINITY,
+            ReadClass::StoredSegment => byte_count.min(capacity / 2.0),
+            ReadClass::StoredPart => (byte_count * RESERVE_FACTOR).clamp(capacity / 16.0, capacity / 2.0),
+        };
+        if self.available_bytes < required_bytes {
             return false;
         }
         // A burst of fresh bytes leaves no debt, which would decline small reads long after it has been sent.
-        let min_bytes = if is_optional { f64::NEG_INFINITY } else { self.available_bytes.min(0.0) };
+        let min_bytes =
+            if class == ReadClass::Fresh { self.available_bytes.min(0.0) } else { f64::NEG_INFINITY };
         self.available_bytes = min_bytes.max(self.available_bytes - byte_count);
         true
     }
@@ -87,8 +102,14 @@ impl SegmentStorage {
         for group in group_adjacent_chunks(chunks) {
             let byte_count: u64 = group.iter().map(|(_, chunk)| u64::from(chunk.length)).sum();
             let cost = (byte_count + OVERHEAD_BYTES).min(MAX_PENDING_BYTES as u64);
-            let is_accepted =
-                has_disk_capacity && self.serving_budget.lock().take_bytes(cost, is_stored, now);
+            let class = match group {
+                _ if !is_stored => ReadClass::Fresh,
+                [(_, ChunkRange { offset: 0, length })] if *length <= MAX_SMALL_SEGMENT_BYTES => {
+                    ReadClass::StoredSegment
+                }
+                _ => ReadClass::StoredPart,
+            };
+            let is_accepted = has_disk_capacity && self.serving_budget.lock().take_bytes(cost, class, now);
             reserved_bytes += if is_accepted { cost as usize } else { 0 };
             reads.push(async move {
                 match is_accepted {
@@ -142,7 +163,11 @@ impl SegmentStorage {
             }
         }
         if byte_count > 0 {
-            self.serving_budget.lock().take_bytes(byte_count, false, self.environment.get_monotonic_time());
+            self.serving_budget.lock().take_bytes(
+                byte_count,
+                ReadClass::Fresh,
+                self.environment.get_monotonic_time(),
+            );
         }
         segments
     }
@@ -206,11 +231,21 @@ mod tests {
         let (mut large_count, mut small_count) = (0, 0);
         for _ in 0..10_000 {
             now = now + Duration::from_millis(1);
-            large_count += u32::from(budget.take_bytes(1_000_000, true, now));
-            small_count += u32::from(budget.take_bytes(20_000, true, now));
-            assert!(budget.take_bytes(10_000, false, now));
+            large_count += u32::from(budget.take_bytes(1_000_000, ReadClass::StoredPart, now));
+            small_count += u32::from(budget.take_bytes(20_000, ReadClass::StoredPart, now));
+            assert!(budget.take_bytes(10_000, ReadClass::Fresh, now));
         }
         assert_eq!(small_count, 10_000);
         assert!((340..=350).contains(&large_count), "{large_count}");
+    }
+
+    #[test]
+    fn small_segments_precede_smaller_parts() {
+        let (mut budget, mut now) = (ServingBudget::new(64e6), MonotonicTime::default());
+        for _ in 0..10_000 {
+            now = now + Duration::from_millis(1);
+            (0..10).for_each(|_| _ = budget.take_bytes(5_000, ReadClass::StoredPart, now));
+            assert!(budget.take_bytes(50_000, ReadClass::StoredSegment, now));
+        }
     }
 }
