@@ -102,13 +102,46 @@ In the second the nodes used under a fifth of their cores, and bulks slowed too.
 | One segment of all small indexes per shard and second | Plans, deletes, fetches and cached results are per index. As a mere filter it costs a search 1,000 more segments. |
 | Set ids, with the set cached on owners | UUIDs and versions are 10 bytes per index, and a stateless owner needs no protocol for a lost set. |
 | Read leases for sets | The view depends on the search's condition. A check costs an owner under 0.2 µs per index. |
-| Views and filters on a leaf per shard | A search would cost the root O(shards). The leaves that cache small indexes are chosen by name, so each would need every shard's view. |
+
+## Partitions
+
+At `tenth` on separate machines, the design above made 725 to 794 calls to 152 searchers for each search, and took 0.7 to 3.6 s. Its root placed, sorted and sent a task for each segment.
+Wide searches made about 4 of the tier's 6 leaf calls per search, and gave every range, slot and shard unit 16 requests a second.
+
+| Step | Design | Its own gain |
+|---|---|---|
+| One call per partition | A partition is a shard, or an owner's shards if the set has under 32 indexes per shard. Its replica takes the set's views, builds the key filters and runs all segments. The root keeps only a guess of the stored kinds, which each response confirms. | `tenth`: 725 calls to 48. Leaf and partition bytes per search of any kind fell from 76 to 19 KB and key filter bytes from 9 KB to none, in runs that also differ by the unit layout. |
+| Small checks pass the owner's lock | Only a check of over 128 pending indexes takes the node's lock and build budget. Others share their shard's jobs, and compute up to 64 KiB of keys inline. | `wide_search_waits_behind_other_tenant` on 2 cores, one run each: the other tenant's slowest search fell from 16.3 to 0.76 s. |
+| Look-ups in 4 to 63 indexes use set checks | They build no segment of rows that lack the id. The root builds key filters only of its own units. | 1,400 indexes and 4,000 lines/s on 2 cores, one run each: indexers' CPU 0.34 to 0.29 cores, and fills from owners 803 to 617 bytes per line. |
+| Their new small segments come with the check | As for ordinary views. | One round fewer, shown by a test. Not timed by itself. |
+| A look-up in a large index tests its filters on the partition | From 4 homes on a shard. The partition calls only the homes of the segments that pass. | A test with 12 segments: over 6 leaf calls to at most 2. It adds a sequential round. |
+| Copies follow the home's answer | A partition sends every blocked large segment to its home, and copies a chunk afterwards if the cache has room. | A test: ten cold look-ups read each filter from the store once. |
+
+| Option | Why not |
+|---|---|
+| One call per searcher, on the existing units | 150 calls at `tenth` and about 700 at full size, and the root still handles every segment. |
+| Filters partitioned by key | A trace would call one searcher, but each new segment's keys would go to all of them, and errors by service would still fan out. |
+| Filters on the owners | Indexers are the scarcer tier, and already exceed their memory budget. |
+| The root takes the views and sends deltas | It saves owners 42 of 48 checks, but needs a protocol for each pair of a root and a partition. |
+| A partition per shard for every set | 480 calls and checks per search at full size. |
+| Read leases for frequent wildcard look-ups | They span 25 shards, each with its own advance, so by estimate a stalled owner delays most of them anyway. Not built. |
+
+### What failed
+
+- **A partition is a second copy**, and the first version loaded it from owners and the store. With 45 M rows on one machine, fills from owners rose from 519 to 969 bytes per line, and traces became no faster.
+  Homes now supply large segments. Small and medium ones still come from the owner twice, once for their range.
+- **Not warming homes** for wide searches was meant to save fills. Owners evict large segments, so a trace then waited for the store twice, for an id column and for its rows.
+- **The first run at `tenth` was worse from empty caches.** Most wide searches failed until second 216. The store's limit on requests bound the tier, a filter was read in about 8 requests, and a partition's copy
+  raced the home to the store. On the plateau 70% still took over 150 ms: the slowest of 48 calls waited for a hedge (29%), a view (20%), the store (14%) or a core (12%).
+- **`scale wide` did not gain**, since its one searcher makes no leaf call. With 2,000 indexes on 2 cores of a machine with a load of 80, one run each, the searcher's part of a trace was 29 ms before and 27 after,
+  and of errors by service 44 and 67. The later build also merges small segments less eagerly, and had not yet the last two changes to the loop over segments.
 
 ## What remains
 
-- Errors by service and a trace miss their targets: see [combined segments](combined-segments.md).
-- The root, the receiving node and the owners still make a few passes over all indexes, at about 1 µs per index in all. A remote root is
-  sent every index's metadata.
+- Errors by service and a trace miss their targets: see [combined segments](combined-segments.md). A partition still makes a task for each segment that may match, at 3 to 4 µs, mostly in cache misses.
+- A wide search waits for the slowest of 48 searchers and of all owners, and a wildcard look-up for the slowest of up to 6 owners. At `tenth`, a view was the longest phase of 41% of the slow wildcard look-ups, nearly all within 11 of 85 seconds.
+- The root and the receiving node still make a few passes over all indexes, at about 1 µs per index in all. A remote root is sent every index's metadata.
+- A search of over an hour, or one with several passes or a failed shard, runs on the root's own views and calls every unit.
 - A number in any field, a prefix, a wildcard or a negation has no tokens to test, so it builds every index that has the searched path.
 - Points in time take views index by index, as before.
 - The memory of sets is one budget, with no share per tenant. Losing a view or a filter costs only time.
