@@ -231,6 +231,7 @@ pub struct Ticket {
     is_hedge: bool,
     is_heavy: AtomicBool,
     is_bounded: AtomicBool,
+    defers_store_reads: AtomicBool,
     /// Set by `admit_work`.
     work_class: OnceLock<WorkClass>,
     /// Shared by identical searches and their leaf requests. Different searches rarely have the same.
@@ -509,6 +510,7 @@ impl Scheduler {
             slot_start_times: Mutex::default(),
             is_heavy: AtomicBool::new(false),
             is_bounded: AtomicBool::new(false),
+            defers_store_reads: AtomicBool::new(false),
             work_class: OnceLock::new(),
             search_id: now.0.as_nanos() as u64 ^ state.admission_count.reverse_bits(),
             store_waiter_id: OnceLock::new(),
@@ -693,6 +695,15 @@ impl Ticket {
 
     pub fn is_bounded(&self) -> bool {
         self.is_bounded.load(Ordering::Relaxed)
+    }
+
+    /// Says that the search covers so many segments that its reads of the store should wait behind those of other searches.
+    pub fn set_deferred_store_reads(&self, is_deferred: bool) {
+        self.defers_store_reads.store(is_deferred, Ordering::Relaxed);
+    }
+
+    pub fn defers_store_reads(&self) -> bool {
+        self.defers_store_reads.load(Ordering::Relaxed)
     }
 
     pub fn set_class(&self, class: SearchClass) {

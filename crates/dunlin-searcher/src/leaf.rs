@@ -191,9 +191,6 @@ impl SegmentWork {
                 )
             })?,
         };
-        if result.is_none() && self.plan.is_identifier_lookup() && entry.location != SegmentLocation::Fresh {
-            reads.request_whole_filter(job);
-        }
         if result.is_some() {
             let counts = &mut *self.limits.read_counts.lock();
             counts.searched_segment_count += 1;

@@ -89,6 +89,8 @@ pub(crate) struct RequestHeader {
     pub is_bounded: bool,
     /// See `Ticket::with_hedge`.
     pub is_hedge: bool,
+    /// See `Ticket::set_deferred_store_reads`.
+    pub defers_store_reads: bool,
     /// Until the search's deadline, when the request was created.
     pub remaining_time: Duration,
     pub max_source_bytes: Option<usize>,

@@ -106,6 +106,7 @@ impl SearcherNode {
             priority: ticket.priority,
             is_bounded: ticket.is_bounded(),
             is_hedge: false,
+            defers_store_reads: ticket.defers_store_reads(),
             remaining_time: deadline - self.environment.get_monotonic_time(),
             max_source_bytes: ticket.limits.max_source_bytes,
             failed_prefixes: ticket.get_failed_prefixes(),
@@ -116,6 +117,7 @@ impl SearcherNode {
         let ticket = self.scheduler.admit_leaf_request(header.tenant, header.priority)?;
         ticket.set_class(header.class);
         ticket.set_bounded(header.is_bounded);
+        ticket.set_deferred_store_reads(header.defers_store_reads);
         Ok(ticket
             .with_hedge(header.is_hedge)
             .with_search_id(header.search_id)

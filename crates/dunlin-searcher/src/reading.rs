@@ -37,8 +37,6 @@ const MAX_SMALL_ROUND_BYTES: u64 = 2 << 20;
 /// A blocked job leaves a larger reader to the cache, since all segments of a search may be blocked at once.
 const MAX_BLOCKED_READER_BYTES: usize = 1 << 20;
 const PREFETCH_BATCH_BYTES: u64 = 768 << 10;
-/// A filter's other chunks are loaded only if the cache would keep them unread for this long.
-const MIN_FILTER_RETENTION: Duration = Duration::from_secs(30);
 /// The rounds of all searches on a node, per core, for each class of rounds.
 const PINNED_KIB_PER_CORE: usize = 64 << 10;
 
@@ -151,12 +149,6 @@ impl SegmentJob {
         self.missing.iter().map(|chunk| ChunkRead::new(self.source, *chunk))
     }
 
-    /// Where the segment's stored filter starts. Only the footer follows it.
-    pub(crate) fn find_filter_offset(&self) -> u64 {
-        let SegmentSummary { footer, filter_chunk_count, filter_chunk_length, .. } = self.entry.summary;
-        footer.offset.saturating_sub(u64::from(filter_chunk_count) * u64::from(filter_chunk_length))
-    }
-
     /// Makes the job run again before it waits for a round.
     pub(crate) fn clear_missing_chunks(&mut self) {
         self.missing.clear();
@@ -257,26 +249,6 @@ impl SegmentReads {
                     )),
                 }
             }
-        }
-    }
-
-    /// Extends the missing filter chunks of a recent `job` to its whole filter, if the cache would keep that. Each identifier
-    /// has another chunk, and the store's limit is on requests.
-    pub(crate) fn request_whole_filter(&self, job: &mut SegmentJob) {
-        let (cache, summary) = (&self.loader.cache, &job.entry.summary);
-        let (offsets, length) =
-            (job.find_filter_offset()..summary.footer.offset, summary.filter_chunk_length);
-        if !job.is_recent() || !job.missing.iter().any(|chunk| offsets.contains(&chunk.offset)) {
-            return;
-        }
-        let chunks = offsets.step_by(length.max(1) as usize).map(|offset| ChunkRange { offset, length });
-        let chunks = Vec::from_iter(chunks.filter(|chunk| {
-            !job.missing.contains(chunk)
-                && !job.pinned.contains_key(chunk)
-                && cache.get_from_memory(summary.id, *chunk).is_none()
-        }));
-        if cache.has_room(chunks.iter().copied(), MIN_FILTER_RETENTION) {
-            job.missing.extend(chunks);
         }
     }
 
@@ -422,6 +394,7 @@ impl SegmentReads {
                 Some(prefixes @ 1..) if prefixes & compute_prefix_bit(&job.entry) != 0 => {
                     StoreAccess::Skipped
                 }
+                _ if ticket.defers_store_reads() => StoreAccess::Deferred,
                 _ => StoreAccess::Allowed,
             };
             reads.extend(job.list_missing_reads().map(|read| ChunkRead { store_access, ..read }));

@@ -63,6 +63,8 @@ pub(crate) struct SegmentSource {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum StoreAccess {
     Allowed,
+    /// As `Allowed`, but behind the reads of other searches of recent data, which never wait for such a load.
+    Deferred,
     /// Another searcher cannot reach the store. The load is not passed on again.
     Forwarded,
     /// The search has already waited in vain for the object's prefix.

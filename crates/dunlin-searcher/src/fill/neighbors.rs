@@ -13,7 +13,7 @@ use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::sync::{SemaphorePermit, oneshot};
 
-use super::{ChunkLoader, ChunkRead};
+use super::{ChunkLoader, ChunkRead, StoreAccess};
 
 /// On each side of a missing chunk. It takes 10 ms of a link.
 const MAX_NEIGHBOR_BYTES: u64 = 1 << 20;
@@ -25,13 +25,20 @@ const MIN_NEIGHBOR_RETENTION: Duration = Duration::from_secs(10);
 /// Completes when a read has ended.
 type ClaimEnd = Shared<oneshot::Receiver<()>>;
 
+/// A chunk, and whether its read is `StoreAccess::Deferred`.
+type ClaimKey = (SegmentId, ChunkRange, bool);
+
+fn get_claim_key(load: &ChunkRead) -> ClaimKey {
+    (load.source.segment, load.chunk, load.store_access == StoreAccess::Deferred)
+}
+
 /// The chunks that searches are reading from the store.
 #[derive(Default)]
-pub(super) struct ChunkClaims(Mutex<HashMap<(SegmentId, ChunkRange), ClaimEnd>>);
+pub(super) struct ChunkClaims(Mutex<HashMap<ClaimKey, ClaimEnd>>);
 
 pub(super) struct ClaimGuard<'a> {
     claims: &'a ChunkClaims,
-    keys: Vec<(SegmentId, ChunkRange)>,
+    keys: Vec<ClaimKey>,
     _sender: oneshot::Sender<()>,
 }
 
@@ -46,14 +53,18 @@ impl ChunkClaims {
     pub(super) fn claim_chunks(&self, loads: impl Iterator<Item = ChunkRead>) -> ClaimGuard<'_> {
         let (_sender, receiver) = oneshot::channel();
         let (end, mut claims) = (receiver.shared(), self.0.lock());
-        let keys = loads.map(|load| (load.source.segment, load.chunk));
+        let keys = loads.map(|load| get_claim_key(&load));
         let keys = Vec::from_iter(keys.filter(|key| !claims.contains_key(key)));
         claims.extend(keys.iter().map(|key| (*key, end.clone())));
         ClaimGuard { claims: self, keys, _sender }
     }
 
     pub(super) fn find_claim(&self, load: &ChunkRead) -> Option<ClaimEnd> {
-        self.0.lock().get(&(load.source.segment, load.chunk)).cloned()
+        let claims = self.0.lock();
+        claims
+            .get(&(load.source.segment, load.chunk, false))
+            .or_else(|| claims.get(&get_claim_key(load)))
+            .cloned()
     }
 }
 

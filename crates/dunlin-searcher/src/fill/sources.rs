@@ -198,7 +198,7 @@ impl ChunkLoader {
         let mut failed = tokio::select! {
             biased;
             failed = self.load_from_store(loads) => failed,
-            () = load_from_peers, if loads[0].store_access == StoreAccess::Allowed => Vec::new(),
+            () = load_from_peers, if matches!(loads[0].store_access, StoreAccess::Allowed | StoreAccess::Deferred) => Vec::new(),
         };
         if let Some(remaining) = remaining.into_inner() {
             let incomplete: HashSet<_> = remaining.iter().map(ChunkRead::get_load_key).collect();

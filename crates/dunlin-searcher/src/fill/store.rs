@@ -67,7 +67,7 @@ impl ChunkLoader {
             }
         }
         let (neighbors, _permits) = match loads[0].store_access {
-            StoreAccess::Allowed => self.list_neighbors(&unclaimed),
+            StoreAccess::Allowed | StoreAccess::Deferred => self.list_neighbors(&unclaimed),
             _ => Default::default(),
         };
         let load_claimed = async {
@@ -159,7 +159,8 @@ impl ChunkLoader {
         let end = get_range_end(chunks);
         let key = format_data_key(first.source.segment.shard, object.epoch, object.number);
         let is_urgent = first.source.is_recent && first.store_access != StoreAccess::Preferred;
-        let priority = if is_urgent { ReadPriority::High } else { ReadPriority::Normal };
+        let is_deferred = first.store_access == StoreAccess::Deferred;
+        let priority = if is_urgent && !is_deferred { ReadPriority::High } else { ReadPriority::Normal };
         self.metrics.recent_store_reads.inc_by(is_urgent.into());
         // No search waits for a read of a lower priority.
         let _claim = is_urgent.then(|| self.claims.claim_chunks(chunks.iter().map(|chunk| chunk.load)));

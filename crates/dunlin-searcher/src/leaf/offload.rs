@@ -59,11 +59,11 @@ impl Execution<'_> {
             };
             home_jobs.push(job);
         }
-        // A partition copies footers and filters at once, and no column for a look-up, whose segments differ each time.
+        // A partition copies filters, and the footers behind them, at once, and no column for a look-up, whose segments differ each time.
         let (mut filter_reads, mut column_reads) = (Vec::new(), Vec::new());
         for job in homes.values().flat_map(|(_, jobs)| jobs) {
             for read in job.list_missing_reads() {
-                if is_on_partition(job) && read.chunk.offset >= job.find_filter_offset() {
+                if is_on_partition(job) && read.chunk.offset >= job.source.filter.offset {
                     filter_reads.push(read);
                 } else if !(is_on_partition(job) && needs_only_hits(self.request) && self.is_lookup(job)) {
                     column_reads.push(read);

@@ -346,7 +346,7 @@ impl RootSearch<'_> {
         positions.dedup();
         let requirement = options.get_view_requirement();
         let call = PartitionSearchRequest {
-            header: node.create_header(ticket, self.deadline),
+            header: RequestHeader { defers_store_reads: true, ..node.create_header(ticket, self.deadline) },
             request: self.request.clone(),
             indexes: positions.iter().map(|position| indexes[*position as usize].clone()).collect(),
             kinds: positions.iter().filter_map(|position| kinds.get(*position as usize).cloned()).collect(),
