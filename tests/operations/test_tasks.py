@@ -145,6 +145,11 @@ def test_async_search_ends_at_its_expiration_time(searchers: Searchers) -> None:
     assert searchers.create_client().send_request(request_line).status == 404
 
 
+def test_async_search_does_not_expire_before_its_submission_is_answered(searchers: Searchers) -> None:
+    request_line = "POST /logs/_async_search?keep_alive=1s&wait_for_completion_timeout=1500ms"
+    assert searchers.create_client().fetch_json(request_line, LONG_SEARCH)["is_running"]
+
+
 def test_async_search_reports_its_timeout(searchers: Searchers) -> None:
     search_id, client = submit_search(searchers, "&timeout=1s"), searchers.create_client()
     response = client.send_request(f"GET /_async_search/{search_id}?wait_for_completion_timeout=1m")

@@ -16,6 +16,7 @@ use dunlin_core::{
 use dunlin_dsl::json::JsonWriter;
 use dunlin_protocol::Rpc;
 use http::StatusCode;
+use tokio::sync::oneshot;
 
 use self::execution::BackgroundSearch;
 pub(crate) use self::registry::AsyncSearches;
@@ -157,17 +158,19 @@ pub(crate) async fn serve_submission(request: &Request<'_>) -> Result<Reply> {
     parsed_memory.grow_by(request.body.len())?;
     let detached_request = DetachedRequest::copy_request(request).await?;
     let identity = get_request_identity();
-    let search_number = searches.start_search(request, keep_alive, |handle, reports| async move {
-        let _parsed_memory = parsed_memory;
-        let search = BackgroundSearch { request: detached_request, search: Arc::new(search), handle };
-        if let Err(error) = run_with_identity(identity, search.run_search(call, reports)).await {
-            let now = environment.get_wall_time();
-            search
-                .handle
-                .state
-                .send_modify(|state| (state.error, state.completion_time) = (Some(error), Some(now)));
-        }
-    })?;
+    let (_submission, submission_end) = oneshot::channel();
+    let search_number =
+        searches.start_search(request, keep_alive, submission_end, |handle, reports| async move {
+            let _parsed_memory = parsed_memory;
+            let search = BackgroundSearch { request: detached_request, search: Arc::new(search), handle };
+            if let Err(error) = run_with_identity(identity, search.run_search(call, reports)).await {
+                let now = environment.get_wall_time();
+                search
+                    .handle
+                    .state
+                    .send_modify(|state| (state.error, state.completion_time) = (Some(error), Some(now)));
+            }
+        })?;
     let guard = SubmissionGuard { searches, search_number };
     let permissions = Some(request.principal.permissions.clone());
     let state =

@@ -17,7 +17,7 @@ use dunlin_protocol::declare_rpc;
 use dunlin_searcher::{ProgressReport, SearchProgress};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::security::Permissions;
 use crate::transport::Request;
@@ -127,10 +127,12 @@ impl AsyncSearches {
     }
 
     /// Runs the future of `run_search` until it ends, expires or is removed, and returns the number of its entry.
+    /// It does not expire until the sender of `submission_end` is dropped.
     pub(super) fn start_search<F: Future<Output = ()> + Send + 'static>(
         self: &Arc<Self>,
         request: &Request<'_>,
         keep_alive: Duration,
+        submission_end: oneshot::Receiver<()>,
         run_search: impl FnOnce(Arc<SearchHandle>, mpsc::Receiver<ProgressReport>) -> F,
     ) -> Result<u64> {
         let (tenant, start_time) = (request.get_tenant(), request.get_wall_time());
@@ -158,9 +160,13 @@ impl AsyncSearches {
         // Boxed, so that its memory is freed when it ends.
         let (searches, search) = (self.clone(), Box::pin(run_search(handle.clone(), report_receiver)));
         let _task = self.environment.spawn_guarded_task(async move {
+            let wait_for_expiration = async {
+                let _ = submission_end.await;
+                searches.wait_for_expiration(handle.state.subscribe()).await;
+            };
             tokio::select! {
                 biased;
-                () = searches.wait_for_expiration(handle.state.subscribe()) => {}
+                () = wait_for_expiration => {}
                 () = async { search.await; std::future::pending().await } => {}
             }
             searches.remove_search(search_number);
