@@ -21,13 +21,30 @@ Calls that one event delays together raise the delay once, as one loss halves a 
 
 In a test with one stalled replica, a search took 10 ms more, against at least 40 before. That test also showed that the hedge's receiver asked its parent in the fill tree, which was the stalled replica, and waited 120 ms for it. Such fills are now hedged too.
 
-`dunlin-sim load --disturbance stolen-searcher-cpu` pauses searchers as those hosts do. Its searches make only about four calls, and there the delay hardly matters: **the tail is the receiving searcher's pauses, which nothing can hedge.**
+## The choice
 
-| 45 to 60 searchers, one run each | p99 on the plateau, ms | Hedges per search |
-|---|--:|--:|
-| A milder disturbance: the old delay; the new one | 41 to 57; 45 to 48, by window | 0.008; 0.024 |
-| Second replicas from 20 requests/s; from 1 | 76; 68 | 0.034; 0.041 |
-| The latter with one useless hedge in 16, for leaves; roots; both | 71; 67; 72 | 0.06; 0.09; 0.10 |
-| The latter with delays that never fall | 74 | 0.013 |
+A root prefers its second choice if that has a shorter expected delay. It calls each peer too rarely to measure that, so the leader now publishes each searcher's timer lag with its load. It was already in the heartbeats.
 
-So more hedges than these gain nothing, and those of roots cost 10% more CPU time. The gain for searches of 10 to 45 calls was not measured alone.
+## Measurements
+
+`dunlin-sim load --disturbance stolen-searcher-cpu` pauses searchers as those hosts do. A temporary patch scaled the units' row limits down, so that one index of three shards had homes, and a search made 10 calls.
+These runs had 20 searchers and 200 searches/s. Each figure is one seed's plateau. A message cost 0.5 ms at each end, which uses 25% of the cores, or 1.1 ms, which uses 53%.
+
+| | p99 at 25%, ms | p99 at 53%, ms | Hedges per search at 25% |
+|---|--:|--:|--:|
+| No hedges of late calls | 130, 133 | 418, 231 | 0 |
+| Delays that never fall, so 40 ms or more | 93, 121 | 263, 275 | 0.04 |
+| Delays as chosen, without the lag | 78, 83 | 208, 193 | 0.25 |
+| **With three times the lag (chosen)** | **76, 81** | **208, 168** | 0.19 |
+| With eight times the lag | 74, 95 | 395, 288 | 0.13 |
+| As chosen, with one useless hedge in 16 | 80, 88 | | 0.32 |
+| As chosen, but switching only with a probability that grows with the difference | 97 | 230, 311 | 0.26 |
+| As chosen, and counting the calls in flight to each peer | 94 | 238, 267 | 0.23 |
+
+- **The delay gains a quarter of the p99, and the lag little:** a tenth of the p50 and the p90 at 53%, and a quarter of the hedges. A larger factor sends all roots to the same replicas, on figures that are seconds old.
+- We guessed that a random threshold or the calls in flight would prevent that. Both were worse than neither.
+- With 200 indexes and four calls per search, nothing mattered but second replicas: giving them from 1 request/s instead of 20 moved the p99 from 76 to 68 ms. The rest is the receiving searcher's pauses, which nothing can hedge.
+  At 35% of the cores the lag gained nothing there, and one seed of five was worse, with a p99 of 210 ms against 142. Its slow searches were on a few stolen searchers that held many units of one replica.
+- More hedges of roots gained nothing, and cost 10% more CPU time.
+
+Not measured on separate machines: either change alone. In a run of `hot-index` that was overloaded, 4.6% of the calls were hedged. A delay that an overload has raised to 400 ms needs about 1,000 calls to fall to 10.

@@ -52,3 +52,31 @@ A small call behind a 64 MiB request took 1.2-1.4 ms, while the large one took 1
 The wrong guess was that a large response is dominated by its three copies. Three quarters of it was the allocator
 returning each buffer to the kernel and faulting it in again. The copies cost about 25 µs, so `Bytes` fields are still
 copied by postcard and not sliced from the frame.
+
+## The cost of a call in a busy tier
+
+A call costs 13 µs in a loop, and about 0.8 ms between virtual machines that get a few calls a second from each peer. We profiled 30 one-core searchers on 6 cores, at 3.9 ms per search, to find out why.
+
+| Part | % of the searchers' samples |
+|---|--:|
+| Segments, fetches of rows and index builds | 28 |
+| Writing and reading messages, with TLS and the kernel's network stack | 13 |
+| Sleeping and waking | 8 |
+| Encoding and decoding, over half of it the compression of chunks and rows | 11 |
+| HTTP, parsing and the response | 13 |
+| Compiling, merging and finalizing | 6 |
+| Page faults | 3 |
+| The rest, with no part over 4 | 18 |
+
+A message already costs one write, about one read and under two polls. The charging of messages' memory does not show. The profile is flat: code that runs once per call misses every cache. Between two polls of the sockets, 89% of the CPU time was in runs under 8 ms. The
+longer ones were mostly wide searches' roots and fills. So only fewer calls save much. These were tried, each in two clusters of ten searchers that ran at once on the same two cores:
+
+| Change | CPU ms per search, before and after | Verdict |
+|---|--:|---|
+| Read buffers from the allocator instead of 128 KB of stack, no second copy below TLS, and smaller futures | 3.02, 3.04 without TLS | Kept, but no measurable gain. Functions with large frames had 8% of the samples. |
+| `MIMALLOC_ALLOW_THP=2`, with caches of 49 MB | 2.34, 2.19 | Not adopted: an idle searcher takes 5 MB more, and a page's first touch can stall for 10 ms (`allocator.md`). |
+| That, and the program's text copied to huge pages | 2.71, 2.79 | No gain. |
+
+Leaf requests still list their segments. Without wide searches and with small units, leaf and shard calls fell from 100 to 22 KB per search at `tenth`, so naming a view would save little.
+
+An idle connection now stays open for 5 minutes instead of 1. A new one costs four round trips, and by arithmetic a quarter of the searches at full size would open one to their root. The gain was not measured.
