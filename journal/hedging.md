@@ -23,7 +23,8 @@ In a test with one stalled replica, a search took 10 ms more, against at least 4
 
 ## The choice
 
-A root prefers its second choice if that has a shorter expected delay. It calls each peer too rarely to measure that, so the leader now publishes each searcher's timer lag with its load. It was already in the heartbeats.
+A root prefers its second choice if that has a shorter expected delay. It calls each peer too rarely to measure that, so in 9b7ab110 the leader published each searcher's timer lag with its load.
+**That was removed again:** it gained a little where searches make many calls, and lost a little where they make few.
 
 ## Measurements
 
@@ -34,17 +35,18 @@ These runs had 20 searchers and 200 searches/s. Each figure is one seed's platea
 |---|--:|--:|--:|
 | No hedges of late calls | 130, 133 | 418, 231 | 0 |
 | Delays that never fall, so 40 ms or more | 93, 121 | 263, 275 | 0.04 |
-| Delays as chosen, without the lag | 78, 83 | 208, 193 | 0.25 |
-| **With three times the lag (chosen)** | **76, 81** | **208, 168** | 0.19 |
-| With eight times the lag | 74, 95 | 395, 288 | 0.13 |
-| As chosen, with one useless hedge in 16 | 80, 88 | | 0.32 |
-| As chosen, but switching only with a probability that grows with the difference | 97 | 230, 311 | 0.26 |
-| As chosen, and counting the calls in flight to each peer | 94 | 238, 267 | 0.23 |
+| **Delays as chosen** | **80, 78, 83** | **208, 193** | 0.25 |
+| And three times the lag in the expected delay | 71, 76, 81 | 208, 168 | 0.19 |
+| Eight times the lag | 74, 95 | 395, 288 | 0.13 |
+| Three times the lag, and one useless hedge in 16 | 80, 88 | | 0.32 |
+| Three times the lag, but switching only with a probability that grows with the difference | 97 | 230, 311 | 0.26 |
+| Three times the lag, and counting the calls in flight to each peer | 94 | 238, 267 | 0.23 |
 
 - **The delay gains a quarter of the p99, and the lag little:** a tenth of the p50 and the p90 at 53%, and a quarter of the hedges. A larger factor sends all roots to the same replicas, on figures that are seconds old.
 - We guessed that a random threshold or the calls in flight would prevent that. Both were worse than neither.
 - With 200 indexes and four calls per search, nothing mattered but second replicas: giving them from 1 request/s instead of 20 moved the p99 from 76 to 68 ms. The rest is the receiving searcher's pauses, which nothing can hedge.
-  At 35% of the cores the lag gained nothing there, and one seed of five was worse, with a p99 of 210 ms against 142. Its slow searches were on a few stolen searchers that held many units of one replica.
+  At about 30% of the cores, **the lag raised the p99 in 8 of 10 pairs of runs.** In the last four pairs, 5.4% of the searches took over 100 ms, against 4.8% without it.
+  In the one run that we examined, the slow searches' roots were a few of the first searchers. A node's own load also raises its lag, so a direct measure of stolen time may do better.
 - More hedges of roots gained nothing, and cost 10% more CPU time.
 
-Not measured on separate machines: either change alone. In a run of `hot-index` that was overloaded, 4.6% of the calls were hedged. A delay that an overload has raised to 400 ms needs about 1,000 calls to fall to 10.
+The delay was not measured alone on separate machines. In a run of `hot-index` that was overloaded, 4.6% of the calls were hedged. A delay that an overload has raised to 400 ms needs about 1,000 calls to fall to 10.

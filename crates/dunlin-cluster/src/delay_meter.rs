@@ -1,4 +1,4 @@
-//! Measures the delays that a node adds to every request, for the coordinator's outlier detection and the choice of replicas.
+//! Measures the delays that a node adds to every request, for the coordinator's outlier detection.
 
 use std::time::Duration;
 
@@ -8,11 +8,6 @@ use serde::{Deserialize, Serialize};
 
 const TIMER_INTERVAL: Duration = Duration::from_millis(100);
 const LAG_PERIOD: Duration = Duration::from_secs(1);
-/// The runtime rounds a timer up by about this much.
-const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
-const SMOOTHED_PERIOD_COUNT: u32 = 4;
-/// Bounds one period's effect on the smoothed lag.
-const MAX_SMOOTHED_LAG: Duration = Duration::from_millis(20);
 /// Bounds one round trip's effect on the mean, so that a single pause does not look like seconds of slowness.
 const MAX_ROUND_TRIP_TIME: Duration = Duration::from_millis(500);
 
@@ -22,8 +17,6 @@ pub(crate) struct NodeDelays {
     pub event_loop_lag: Duration,
     /// The mean delay of a timer in that period. Unlike `event_loop_lag`, it shows many short delays.
     pub timer_lag: Duration,
-    /// `timer_lag` beyond `TIMER_RESOLUTION`, over about `SMOOTHED_PERIOD_COUNT` periods.
-    pub smoothed_timer_lag: Duration,
     /// The smoothed duration of a heartbeat, without the time for which the leader held it.
     pub round_trip_time: Duration,
 }
@@ -58,9 +51,6 @@ impl DelayMeter {
             let lag_seconds = squared_lag_sum / 2.0 / (now - start_time).as_secs_f64();
             let mut delays = self.0.lock();
             delays.timer_lag = ((now - start_time) / timer_count).saturating_sub(TIMER_INTERVAL);
-            let lag = delays.timer_lag.saturating_sub(TIMER_RESOLUTION).min(MAX_SMOOTHED_LAG);
-            delays.smoothed_timer_lag =
-                (delays.smoothed_timer_lag * (SMOOTHED_PERIOD_COUNT - 1) + lag) / SMOOTHED_PERIOD_COUNT;
             delays.event_loop_lag = Duration::from_secs_f64(lag_seconds);
         }
     }

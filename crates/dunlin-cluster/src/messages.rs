@@ -52,8 +52,7 @@ pub(crate) struct StateUpdate {
     pub upserted_members: Vec<Arc<Member>>,
     pub removed_members: Vec<NodeId>,
     pub failed_zone: Option<Zone>,
-    /// Each with its `load_percent` and `lag_micros`.
-    pub member_loads: Vec<(NodeId, u8, u16)>,
+    pub load_percents: Vec<(NodeId, u8)>,
     pub shard_count: u16,
     pub shard_owners: Vec<(ShardId, Option<NodeId>)>,
     pub shard_epochs: Vec<(ShardId, Epoch)>,
@@ -84,13 +83,9 @@ impl StateUpdate {
             match old_members.next_if(|(old_id, _)| *old_id == id) {
                 Some((_, old)) if old == member => {}
                 Some((_, old))
-                    if Member {
-                        load_percent: member.load_percent,
-                        lag_micros: member.lag_micros,
-                        ..Member::clone(old)
-                    } == **member =>
+                    if Member { load_percent: member.load_percent, ..Member::clone(old) } == **member =>
                 {
-                    update.member_loads.push((*id, member.load_percent, member.lag_micros));
+                    update.load_percents.push((*id, member.load_percent));
                 }
                 _ => update.upserted_members.push(member.clone()),
             }
@@ -133,10 +128,8 @@ impl StateUpdate {
         self.assignment.apply_to_table(&mut state.assignment);
         self.removed_members.into_iter().for_each(|id| drop(state.members.remove(&id)));
         self.upserted_members.into_iter().for_each(|member| drop(state.members.insert(member.id, member)));
-        for (id, load_percent, lag_micros) in self.member_loads {
-            if let Some(member) = state.members.get_mut(&id).map(Arc::make_mut) {
-                (member.load_percent, member.lag_micros) = (load_percent, lag_micros);
-            }
+        for (id, load_percent) in self.load_percents {
+            state.members.entry(id).and_modify(|member| Arc::make_mut(member).load_percent = load_percent);
         }
         state.shard_owners.resize(usize::from(self.shard_count), None);
         for (shard, owner) in self.shard_owners {

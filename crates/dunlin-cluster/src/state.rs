@@ -92,8 +92,6 @@ pub struct Member {
     pub join_time: Timestamp,
     /// CPU utilization, a few seconds old and accurate to about 15 points.
     pub load_percent: u8,
-    /// How long an event has lately waited for a searcher's event loop, mostly because its host took the CPU.
-    pub lag_micros: u16,
     /// Set for an indexer or searcher that should get no work.
     pub quarantine: Option<QuarantineCause>,
     /// The number of its recent quarantines. Each doubles the time until it returns.
@@ -122,7 +120,6 @@ impl Member {
             join_number: 0,
             join_time: 0,
             load_percent: 0,
-            lag_micros: 0,
             quarantine: None,
             failure_count: 0,
             has_failing_uploads: false,
@@ -162,7 +159,7 @@ pub struct ClusterState {
     /// Raised by every change that this node sees. It is 0 until the first, and means nothing on another node.
     pub version: u64,
     /// The last `version` at which anything but `assignment`, `shard_epochs`, `desired_counts`,
-    /// `is_search_tier_complete`, a `load_percent` or a `lag_micros` changed.
+    /// `is_search_tier_complete` or a `load_percent` changed.
     pub topology_version: u64,
     pub leader: Option<NodeId>,
     /// A node that is silent or has left is absent.

@@ -38,8 +38,6 @@ const WARM_CHOICE_MARGIN: Duration = Duration::from_millis(2);
 const MIN_CONGESTED_DELAY: Duration = Duration::from_millis(50);
 const CONGESTION_PERIOD: Duration = Duration::from_millis(200);
 const TYPICAL_REQUEST_COST: Duration = Duration::from_millis(2);
-/// A request meets a node's lag on arrival, while it runs and in the node's network stack.
-const LAGS_PER_REQUEST: u32 = 3;
 const SUSPECT_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A probe that is answered within this time shows a slow peer or network, not a failure.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1_000);
@@ -116,13 +114,12 @@ impl Peer {
     }
 }
 
-/// The mean wait at the utilization and the lag that the coordinator publishes for `member`. In a large tier, a node calls
+/// The mean wait in a queue at the utilization that the coordinator publishes for `member`. In a large tier, a node calls
 /// each peer too rarely to measure its delay.
 fn estimate_queue_delay(member: &Member) -> Duration {
     let load_percent = u32::from(member.load_percent.min(100));
     // The 5 extra points bound the estimate for a saturated peer.
     TYPICAL_REQUEST_COST * load_percent / (105 - load_percent)
-        + Duration::from_micros(member.lag_micros.into()) * LAGS_PER_REQUEST
 }
 
 fn decay_duration(

@@ -1,4 +1,4 @@
-//! Calls avoid a replica that lags, and a late one is also sent to a second replica.
+//! A late call is also sent to a second replica.
 
 use std::time::Duration;
 
@@ -67,19 +67,4 @@ async fn replica_gets_fresh_chunks_from_the_owner_if_its_parent_stalls() {
     let (response, duration) = cluster.measure(search.search(create_call(&[&index]))).await;
     assert_eq!(read_answer(&response.unwrap()), cluster.compute_answer(&[&index]));
     assert!(duration < Duration::from_millis(50), "{duration:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn replica_with_a_published_lag_gets_no_calls() {
-    let (mut cluster, index) =
-        (TestCluster::start(2, SearcherConfig::default()).await, create_index(1, &[1]));
-    cluster.add_segment(&index, 1, 200, Residence::OwnerAndStore).await;
-    for (lag_micros, is_called) in [(2_000, false), (500, true)] {
-        cluster.get_searcher_node(0).member.lag_micros = lag_micros;
-        cluster.assign_to_all_searchers(&index);
-        for _ in 0..20 {
-            cluster.assert_search(&[&index]).await;
-        }
-        assert_eq!(cluster.searchers[0].get_status().search_count > 0, is_called);
-    }
 }

@@ -47,7 +47,7 @@ pub struct MemberObservations {
     pub load: LoadReport,
     pub heartbeats: HeartbeatHistory,
     pub outliers: OutlierHistory,
-    pub delays: NodeDelays,
+    pub(super) delays: NodeDelays,
     /// The searcher that forwarded the last heartbeat.
     pub(super) relay: Option<NodeId>,
     pub(super) store: StoreObservations,

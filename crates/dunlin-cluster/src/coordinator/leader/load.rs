@@ -9,9 +9,7 @@ use crate::coordinator::autoscaling::NodeSample;
 use crate::coordinator::health::MemberObservations;
 use crate::{Autoscaling, Demand, Role};
 
-const MIN_LOAD_CHANGE_PERCENT: u16 = 15;
-/// A change of the lag by this much is as urgent as one of the load by one point.
-const LAG_MICROS_PER_LOAD_PERCENT: u16 = 40;
+const MIN_LOAD_CHANGE_PERCENT: u8 = 15;
 /// Bounds the size of a delta when the load of thousands of members changes at once.
 const MAX_LOAD_CHANGES_PER_SAMPLE: usize = 128;
 
@@ -58,23 +56,16 @@ impl Leader {
         let mut changes: Vec<_> = (self.observations.members.iter())
             .filter_map(|(id, row)| {
                 let load_percent = (100.0 * row.cpu_utilization) as u8;
-                let member = self.state.get_member(*id)?;
-                let lag_micros = match member.role {
-                    Role::Searcher => {
-                        row.delays.smoothed_timer_lag.as_micros().try_into().unwrap_or(u16::MAX)
-                    }
-                    _ => 0,
-                };
-                let change = u16::from(member.load_percent.abs_diff(load_percent))
-                    .max(member.lag_micros.abs_diff(lag_micros) / LAG_MICROS_PER_LOAD_PERCENT);
-                (change >= MIN_LOAD_CHANGE_PERCENT).then_some((change, *id, load_percent, lag_micros))
+                let change = self.state.get_member(*id)?.load_percent.abs_diff(load_percent);
+                (change >= MIN_LOAD_CHANGE_PERCENT).then_some((change, *id, load_percent))
             })
             .collect();
         changes.sort_unstable();
-        for (_, id, load_percent, lag_micros) in changes.into_iter().rev().take(MAX_LOAD_CHANGES_PER_SAMPLE) {
-            if let Some(member) = self.state.members.get_mut(&id).map(Arc::make_mut) {
-                (member.load_percent, member.lag_micros) = (load_percent, lag_micros);
-            }
+        for (_, id, load_percent) in changes.into_iter().rev().take(MAX_LOAD_CHANGES_PER_SAMPLE) {
+            self.state
+                .members
+                .entry(id)
+                .and_modify(|member| Arc::make_mut(member).load_percent = load_percent);
             self.has_unpublished_changes = true;
         }
     }
