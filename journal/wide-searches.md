@@ -105,7 +105,7 @@ In the second the nodes used under a fifth of their cores, and bulks slowed too.
 
 ## Partitions
 
-At `tenth` on separate machines, the design above made 725 to 794 calls to 152 searchers for each search, and took 0.7 to 3.6 s. Its root placed, sorted and sent a task for each segment.
+The node's lock in step 3 and the root's role in steps 1 and 4 have since been narrowed. At `tenth` on separate machines, the design above made 725 to 794 calls to 152 searchers for each search, and took 0.7 to 3.6 s. Its root placed, sorted and sent a task for each segment.
 Wide searches made about 4 of the tier's 6 leaf calls per search, and gave every range, slot and shard unit 16 requests a second.
 
 | Step | Design | Its own gain |
@@ -115,7 +115,8 @@ Wide searches made about 4 of the tier's 6 leaf calls per search, and gave every
 | Look-ups in 4 to 63 indexes use set checks | They build no segment of rows that lack the id. The root builds key filters only of its own units. | 1,400 indexes and 4,000 lines/s on 2 cores, one run each: indexers' CPU 0.34 to 0.29 cores, and fills from owners 803 to 617 bytes per line. |
 | Their new small segments come with the check | As for ordinary views. | One round fewer, shown by a test. Not timed by itself. |
 | A look-up in a large index tests its filters on the partition | From 4 homes on a shard. The partition calls only the homes of the segments that pass. | A test with 12 segments: over 6 leaf calls to at most 2. It adds a sequential round. |
-| Copies follow the home's answer | A partition sends every blocked large segment to its home, and copies a chunk afterwards if the cache has room. | A test: ten cold look-ups read each filter from the store once. |
+| Copies follow the home's answer | A partition sends every blocked large segment to its home, and copies a chunk afterwards if the cache has room. | A test: ten cold look-ups read each filter from the store once. It also needs the store's reads to bring a filter's other chunks. |
+| Their store reads go last | A partition's reads, and those of the homes that it calls, queue behind other searches' while a prefix is at its limit. | **None measured.** With 45 M rows on one machine, 2 searches failed from empty caches, against 2 and 3 without it. The store was no longer the bound there. |
 
 | Option | Why not |
 |---|---|
@@ -133,6 +134,7 @@ Wide searches made about 4 of the tier's 6 leaf calls per search, and gave every
 - **Not warming homes** for wide searches was meant to save fills. Owners evict large segments, so a trace then waited for the store twice, for an id column and for its rows.
 - **The first run at `tenth` was worse from empty caches.** Most wide searches failed until second 216. The store's limit on requests bound the tier, a filter was read in about 8 requests, and a partition's copy
   raced the home to the store. On the plateau 70% still took over 150 ms: the slowest of 48 calls waited for a hedge (29%), a view (20%), the store (14%) or a core (12%).
+- In that run, two partitions held every search of an hour for 40 s after the store was idle. The cause is not known. A stalled read of a parent in the fill tree, whose deadline is 57 s, would fit.
 - **`scale wide` did not gain**, since its one searcher makes no leaf call. With 2,000 indexes on 2 cores of a machine with a load of 80, one run each, the searcher's part of a trace was 29 ms before and 27 after,
   and of errors by service 44 and 67. The later build also merges small segments less eagerly, and had not yet the last two changes to the loop over segments.
 
