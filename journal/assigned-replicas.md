@@ -1,5 +1,7 @@
 # Assigned replicas
 
+The rules for moves, counts and standbys have since changed: see [replica-moves.md](replica-moves.md).
+
 ## Problem
 
 The old design is commit **d45b8ef** (`cells.md`, `hot-indexes.md`, `many-searchers.md`). At `tenth` on separate machines its surge p99 was 219 ms and its

@@ -1,4 +1,4 @@
-//! Plans the assignment table from the searchers' reports. There is no I/O here. See `journal/assigned-replicas.md`.
+//! Plans the assignment table from the searchers' reports. There is no I/O here. See `journal/replica-moves.md`.
 //!
 //! Invariants: a unit enters the table on the searchers that already serve it, so a join moves nothing. A replica
 //! count follows the request rate and the CPU cost, never a delay. A replica moves only if its searcher drains, is

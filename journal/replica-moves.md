@@ -1,0 +1,69 @@
+# When replicas move
+
+## Problem
+
+At `tenth` on separate machines, 0.5.0 loaded 175 to 310 MB/s for moved replicas on a steady plateau, and 660 MB/s into the 20 remaining searchers during scale-in. New lines are 17 MB/s.
+Each move also leaves cold rows, indexes and results on its target. From the code:
+
+- A searcher above 1.3 times the mean, or 12 to 25% of a core, shed any replica on a 5 s average, whatever its bytes. One replica of a busy unit exceeded that limit by itself.
+- A unit's cost was the mean of its last 16 requests, so one request of 100 ms tripled it.
+- A new replica reported only what it had read, so its searcher looked empty and attracted more.
+- Nothing kept the first searchers' bytes for scale-in.
+
+## The model
+
+`surge_model.rs` in `dunlin-cluster` drives the planner through the surge with Zipf loads, noisy costs, hosts that steal CPU and sizes that new replicas underreport. It counts the searched bytes of each replica that starts
+on a searcher outside its unit's list. It has no caches: a standby is assumed to keep everything, and rows are not counted. So it overstates the gain in scale-in.
+
+    cargo test --release -p dunlin-cluster --lib surge_model -- --include-ignored --nocapture
+
+| GB copied, seed 0, 20 to 150 searchers, 64 GB searched | Ramp | Plateau, 60 s | Hot change, 50 s | Late plateau, 40 s | Scale-in |
+|---|--:|--:|--:|--:|--:|
+| 0.5.0 | 102.7 | 14.3 | 32.7 | 11.2 | 48.2 |
+| Sustained loads, repayment, standbys on the oldest searcher (602dfd2a) | 70.0 | 7.6 | 23.1 | 4.1 | 3.7 |
+| Moves only to newer searchers unless saturated, slower counts | 66.6 | 6.7 | 14.8 | 1.0 | 2.6 |
+| Optional replicas from 5 requests a second, not 2; a saturated searcher sheds less | 61.2 | 3.5 | 16.1 | 1.5 | 3.5 |
+| No move while the searcher's saturated unit is being copied | 61.5 | 3.5 | 10.7 | 2.9 | 3.4 |
+| A slot's second replica is always optional (138ea7c7) | 63.9 | 5.4 | 12.5 | 1.5 | 3.6 |
+
+Two seeds differ by up to 2 GB in a phase. The figures of 0.5.0 are 240 MB/s on the plateau and 800 in scale-in, near those of the real machines.
+
+With an earlier form of the model and 1,500 searchers, a plan took 9 to 21 ms, and 26 at most, for 9,300 units; 0.5.0 took 13 to 20. The table changes 150 entries a second in scale-in, and 10 on the plateau.
+A step of the load was spread in 2 s with 150 searchers and in 6 s with 1,500.
+
+## Design
+
+| Rule | Why |
+|---|---|
+| A searcher above its limit for 20 s sheds only to searchers that joined later. A saturated one sheds to any. | The limit exists to use new capacity. Among equals it only follows noise. |
+| It sheds the most CPU or memory per copied byte first, and needs a core of load for each 4 GB. | Copying and indexing then cost about two minutes of the unit's searches. |
+| A unit on a saturated searcher grows at once, by 250 MB for each serving replica. | Loading one replica for each source took three rounds. Saturation is the searcher's, since several slots of a hot index may share one. |
+| A unit's oldest searcher stays its standby for an hour. It renews its chunks and loads none. | Scale-in returns the unit to its bytes. This replaces the standbys of large units and the list of former searchers. |
+| A full cache adds to a kept segment only the chunks whose reads continue. A large chunk is copied only then. | Any other chunk would evict one of the same value. |
+| A small slot or range has a second replica from 5 requests a second, if caches have room. | It is a hedge's target, and halves the first seconds of a surge. That gain was not measured. |
+| Counts and sizes keep a decaying peak. Costs are means over the window and 64 earlier requests. | These replace the two shrink delays. |
+
+## On one machine
+
+The small `tenth` of `run_surge_namespaces.py`: 4 to 30 searchers, 45 M rows, one run each, on a busy machine. Other changes landed between the runs, so only the last two rows are a pair.
+
+| MB/s | Standbys on the plateau | Moves in scale-in |
+|---|--:|--:|
+| 0.5.0 | 7.0 | 63 |
+| Standbys that load, while their searcher has room | 3.0 | 61 |
+| Large chunks only while their reads continue | 9.4 | 40 |
+| Standbys that load nothing, and a moved home's small chunks | 0 | 84 |
+| The third row's planner, with those small chunks | 4.8 | 67 |
+| Standbys that load nothing, and full caches that add only what is read | 0 | 36 |
+
+Later runs with a tighter request limit of the store had 48 and 82 in scale-in.
+
+## What failed
+
+- **The first model had too little noise and too small units.** It showed 20 MB/s on the plateau for both planners. On separate machines d7da370a then loaded seven replicas a second, 570 MB/s, and 883 MB/s in scale-in: no better than 0.5.0.
+  That run logged no causes. The model with its sizes and stolen CPU explains a quarter of the plateau's bytes. The rest may have been optional replicas, which a cache above 70% dropped and another took.
+- **Searches do not read 35 bytes of a row, but 58 to 80** within five minutes of a plateau. So the first searchers cannot hold every searched chunk, and no planner makes scale-in free.
+- **Standbys that load** reloaded what their own loads had evicted. Dropping those without room sent 77% of the returning bytes to a searcher that had never held them.
+- **Two replicas for every unit from 20 requests a second** doubled the slots of `hot-index`, whose five searchers then answered almost nothing.
+
+Not built: counting a host's stolen CPU when choosing a searcher, and taking it out of the measured costs.
