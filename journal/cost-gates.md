@@ -34,6 +34,7 @@ From the code, there were three causes:
 | Its failed searches in the last 10 s of scale-in | 80 | 0 |
 | `long_searches_collapse_under_overload.py` on 2 cores: goodput as a share of capacity; timeouts | 49%; 37 | 65%; 0 |
 
+That last test still fails at times: a later build with these gates had a goodput of 79%, and 37 timeouts.
 The gates' gain by itself was not measured. A unit test shows a root with three searches a second restoring its bound within 5 s.
 
 ## Three runs on separate machines
@@ -72,6 +73,15 @@ CPU on the plateau of run 3, from a sample of one search in eight. It is the tim
 
 Its hottest function, with 7% of one searcher's samples, looked codes up in a bitmap. An excluded value is now tested as a range. On one busy machine, with 28 M rows, a count of a level without one pod then cost
 6.25, 4.5 and 4.5 ms, against 9.2, 5.2 and 5.2 in alternation. The first pair included builds.
+
+## With these gates, at 9b7ab110
+
+One run on separate machines answered 1,745 of 4,300 searches a second on the plateau, at 82 ms of CPU and 39 calls each, and **0.7 of 574 before the surge**. Both are worse than run 3 above; hosts took 15% of the added searchers' CPU.
+
+- The five cold searchers had each loaded 5.6 GB after a minute, and were evicting. The planner gave every busy slot two replicas, whatever the caches held. Loaded bytes no longer count as cost, which may have added to that.
+- Nearly all searchers were 30% idle while requests queued ([admission.md](admission.md)), and hedges repeated 1.8 calls per answer ([unit-sizes.md](unit-sizes.md)).
+
+The second replicas, the idle cores and the hedges were changed afterwards.
 
 ## What failed
 

@@ -44,6 +44,9 @@ when the hot services changed. It has 9 M rows, and went from about 20 to 175 se
 | Missed by searches and loaded by new replicas during the change, MB/s | 54; 49 | 23; 37 | 14; 34 |
 | Before the change: leaf calls per search; searchers' CPU per search, ms | 0.70; 3.6 | 1.29; 4.5 | 0.83; 4.1 |
 
+At `tenth` on separate machines, one run each, the change of hot services caused about 550 failed searches at 5e830a66. At 9b7ab110, which has all of that last column's changes, it caused 4, and about 3,300 slow ones in 5 s. Its window had a p99 of 1.8 s.
+**So the rule of 2 s is missed.** Most of those searches waited for the cores of a few homes, until those had further replicas.
+
 **The cost is the calls of a steady tier.** The lower CPU of the last column has several causes. By calculation, the hottest index of `curlew` needs about 120 calls per new search on one-core searchers, where it needed 40.
 Its homes have many replicas each, so a planner that put neighbouring homes on the same searchers could merge those calls. That is not built.
 
@@ -51,7 +54,7 @@ Its homes have many replicas each, so a planner that put neighbouring homes on t
 
 Each entry node may hedge 50 late searches before its budget binds, and a large tier has many entry nodes. So nearly every search of a newly hot index also went to its other saturated replica: the planner saw 420 requests a second for 175 searches.
 A second root or leaf now starts such a request only when no first attempt of its tenant is queued, or after 1 s. In a model of two schedulers at 1.5 times their capacity for 1 s, 750 searches of two steps ran 1,573 steps instead of 2,266,
-and the longest took 0.6 s instead of 1.3 (`hedges_add_no_work_to_saturated_searchers`). Refusing the hedge was rejected: the search would then fail if its first root had stopped.
+and the longest took 0.6 s instead of 1.3 (`hedges_add_no_work_to_saturated_searchers`). Its gain on a cluster was not measured by itself. Refusing the hedge was rejected: the search would then fail if its first root had stopped.
 
 ## Wrong guess: cheap searches wait behind a saturated tenant
 
