@@ -21,11 +21,15 @@ const MAX_SMALL_SEGMENT_BYTES: usize = 1 << 20;
 const MAX_RESIDENCE: Duration = Duration::from_secs(120);
 /// A replaced segment stays readable for the searches that began before it was replaced.
 const RETIREMENT_DELAY: Duration = Duration::from_secs(10);
+/// A searcher asks for a segment in every check until one is answered, so a late response would otherwise cause more.
+const MAX_ATTACHMENT_COUNT: u8 = 3;
 /// Per pass, so that a burst does not overflow the disk cache's queue.
 const MAX_SPILL_COUNT: usize = 512;
 
 struct ResidentSegment {
     bytes: Bytes,
+    /// The view responses that have carried it.
+    attachment_count: u8,
     /// `None` while an upload holds the segment.
     reservation: Option<Reservation>,
 }
@@ -89,7 +93,7 @@ impl ResidentSegments {
         let (id, is_fresh) = (entry.summary.id, entry.location == SegmentLocation::Fresh);
         let is_small = bytes.len() <= MAX_SMALL_SEGMENT_BYTES;
         if is_fresh {
-            let segment = ResidentSegment { bytes: bytes.clone(), reservation: None };
+            let segment = ResidentSegment { bytes: bytes.clone(), attachment_count: 0, reservation: None };
             self.state.lock().segments.insert(id, segment);
         }
         Arc::new(PendingUpload {
@@ -107,6 +111,15 @@ impl ResidentSegments {
         let bytes =
             state.segments.get(&id).map(|segment| &segment.bytes).or_else(|| state.announced.get(&id))?;
         Some(bytes.slice_ref(bytes.get_chunk(chunk)?))
+    }
+
+    /// As [`Self::get_chunk`], for a view response. `None` once `MAX_ATTACHMENT_COUNT` of those have had the segment.
+    pub(crate) fn take_attachment(&self, id: SegmentId, chunk: ChunkRange) -> Option<Bytes> {
+        let mut state = self.state.lock();
+        let segment =
+            state.segments.get_mut(&id).filter(|segment| segment.attachment_count < MAX_ATTACHMENT_COUNT)?;
+        segment.attachment_count += 1;
+        Some(segment.bytes.slice_ref(segment.bytes.get_chunk(chunk)?))
     }
 
     pub(crate) fn set_announced_bytes(&self, id: SegmentId, bytes: Option<Bytes>) {

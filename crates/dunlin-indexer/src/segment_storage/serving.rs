@@ -143,7 +143,8 @@ impl SegmentStorage {
         views: impl Iterator<Item = (Option<u64>, &'a IndexView)>,
     ) -> Vec<(SegmentId, Bytes)> {
         let (mut segments, mut byte_count) = (Vec::<(SegmentId, Bytes)>::new(), 0);
-        for (known_number, view) in views {
+        // On a full link, the views would wait for these bytes.
+        for (known_number, view) in views.filter(|_| !self.is_congested.load(Ordering::Relaxed)) {
             let (Some(known_number), SegmentListUpdate::Delta { upserted, .. }) =
                 (known_number, &view.segments)
             else {
@@ -155,7 +156,7 @@ impl SegmentStorage {
                     && summary.footer.offset == 0
                     && byte_count + summary.byte_count <= MAX_NEW_SEGMENT_BYTES
                     && segments.iter().all(|(id, _)| *id != summary.id)
-                    && let Some(bytes) = self.resident.get_chunk(summary.id, summary.footer)
+                    && let Some(bytes) = self.resident.take_attachment(summary.id, summary.footer)
                 {
                     byte_count += summary.byte_count;
                     segments.push((summary.id, bytes));
