@@ -71,7 +71,7 @@ Segment numbers ascend, so the owner keeps no state. A merge that began earlier 
 In namespaces the roots' mean wait for owners' bytes fell from 1.11 to 0.69 ms, and chunk requests from 0.49 to 0.45 per search. We had expected half of those requests to go. Partitions, which load every small segment, came with the same build.
 
 The first version broke the rule that delay creates no work: every check that was sent before a response arrived asked for the same bytes. On simulated links of 0.2 MB/s, owners queued 9.3 MB of views while 3.6 MB left, and a shard gave no view for 38 s.
-A segment now goes with at most three responses, and with none while the log is congested. `narrow_links_make_bulks_queue` found it.
+A segment now goes with at most three responses, and with none while the log is congested. `narrow_links_make_bulks_queue` found it. Over six seeds, views fell from 5.9-10.9 MB to 0.2-0.3, and failed searches from 192-351 to 20-77.
 
 ## What remains
 
