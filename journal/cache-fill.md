@@ -45,3 +45,33 @@ harmless once warm, and cost 300-480 ms at p99 during the ramp and when the hot 
   merge renames a large segment, so that every root loads it again through the owner's byte budget. This is not yet
   confirmed. Two options are untried: keying chunks of copied row groups so that they survive a merge, and loading a merge's
   output before views switch to it.
+
+## The store's limit on requests
+
+Once owners declined what they had no capacity for, the cold start of `tenth` (9b7ab110) lasted 170 s. Searchers made 6,700 store reads a second, of 60 to 100 KB, against a limit of 4,400.
+A large segment was read column by column and filter partition by partition, about 50 requests in all. Warming needs about six, but it pauses while the store is saturated.
+**Wrong guess:** that a small run had shown the cold start to be solved. It had the same limit for a sixteenth of the data.
+
+| Option | Verdict |
+|---|---|
+| Read whole segments | Not built. The stores' links need a minute for the hour, and the caches cannot hold it. |
+| Let a home's first miss load all small chunks, from any source | Not built. In a warm tier it would triple what a search of a new segment waits for, and what its owner sends. |
+| Add the adjacent small chunks to a read that goes to the store anyway | Chosen. It adds no request, and up to 20 ms to 175. Searchers other than the home add only filter partitions. |
+
+Other searches wait for such a read instead of repeating it. A node has at most 96 MiB per core of added chunks in progress, and adds none that its cache would not keep for 10 s.
+
+`tests/scale/run_surge_namespaces.py` with 1,400 indexes, 45 M rows, four cold searchers and 70 reads a second per prefix, one run each on a busy machine. The second column also has the owners' preference for small reads.
+A run with that alone, at twice the search rate, made 6,944 requests with 343 retries. So **the change has no exact figure of its own.**
+
+| | Before | Adjacent chunks | And bypassing a late owner | Or a longer window for owners |
+|---|--:|--:|--:|--:|
+| Store requests in the first 15 s; retries | 8,153; 478 | 4,479; 60 | 5,469; 163 | 4,497; 0 |
+| Failed searches | 41 | 3 | 2 | 3 |
+| Roots' wait for loads in the first 30 s; of that for owners, s | not recorded | 321; 209 | 373; 216 | 247; 176 |
+
+Searches of one small index still waited 3 to 4 s for an owner while the store was nearly idle. The likely cause is the queue of large responses on its connection. Neither remedy was kept:
+
+- For 500 ms after an owner had been 100 ms late, segments of 1 MiB or more came from the store. The wait for owners did not fall.
+- A batch for an owner stayed in its round's window of 4 MB for up to 500 ms instead of 50. The gain may be noise, and a stalled owner would hold up a round's other batches.
+
+The plateau's fills on 1,400 indexes fell from 2,039 bytes per line at 5e830a66 to 1,135 in the second column's run, with the work on replicas and wide searches. The target is 700.
