@@ -590,7 +590,9 @@ impl RootSearch<'_> {
             outcome.failures.entry((*index, entry.summary.id.shard)).or_insert(error);
         }
         slot.acquire().await;
-        if let Some(request) = execution.resolve_pruned_terms()?.map(Arc::new) {
+        // After a timeout another pass would search nothing. The counts of this one are lower bounds, as in any partial result.
+        if let Some(request) = execution.resolve_pruned_terms()?.filter(|_| !outcome.timed_out).map(Arc::new)
+        {
             drop(execution);
             return Box::pin(self.run_pass(placement, &request, slot, outcome, needs_restart)).await;
         }

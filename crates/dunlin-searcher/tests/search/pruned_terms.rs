@@ -1,5 +1,7 @@
 //! Leaves omit the rare keys of `terms`, and the root repeats the pass if one of them may matter.
 
+use std::time::Duration;
+
 use dunlin_query::*;
 use dunlin_searcher::SearcherConfig;
 
@@ -58,6 +60,38 @@ async fn key_that_is_frequent_on_one_leaf_and_rare_on_the_others_is_counted_exac
             assert_eq!(other_doc_count + expected.iter().map(|entry| entry.1).sum::<u64>(), 24_000);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_that_times_out_returns_its_first_pass() {
+    let config = SearcherConfig { result_cache_bytes: 0, ..SearcherConfig::default() };
+    let (mut cluster, index) = (TestCluster::start(1, config).await, create_index(1, &[1]));
+    let value = Literal::from_timestamp(cluster.next_timestamp);
+    let lower = Some(RangeBound { value, is_inclusive: true, is_normalized: false });
+    // Each segment may have omitted the frequent keys of the other.
+    for prefix in ["a", "b"] {
+        let format_fields = |row| format!(r#","user":"{prefix}{}""#, if row < 800 { row % 20 } else { row });
+        cluster.add_segment_with_fields(&index, (1, 2_000), Residence::Fresh, format_fields).await;
+    }
+    let kind = AggregationKind::Terms(TermsAggregation::new(ValueSource::new("user")));
+    let mut call = create_call(&[&index]);
+    call.request.query = Query::from_predicate("@timestamp", Predicate::Range { lower, upper: None });
+    call.request.size = 0;
+    call.request.aggregations = vec![Aggregation { name: "users".to_owned(), kind, children: Vec::new() }];
+    // This loads the chunks of both segments.
+    cluster.client.search(call.clone()).await.unwrap();
+    cluster.add_segment(&index, 1, 70, Residence::StoreOnly).await;
+    (call.options.timeout, call.options.allow_partial_results) = (Some(Duration::from_millis(10)), true);
+    let old_count = cluster.sum_statuses(|status| status.executed_segment_count);
+    let response = cluster.client.search(call).await.unwrap();
+    assert!(response.timed_out);
+    // The paused clock would let a second pass search these segments again. A real one ends that pass at its start.
+    assert_eq!(cluster.sum_statuses(|status| status.executed_segment_count) - old_count, 2);
+    let AggregationResult::Buckets { buckets, other_doc_count, .. } = &response.result.aggregations[0] else {
+        panic!("expected buckets");
+    };
+    assert_eq!(Vec::from_iter(buckets.iter().map(|bucket| bucket.doc_count)), [40; 10]);
+    assert_eq!(*other_doc_count, 3_600);
 }
 
 #[tokio::test(start_paused = true)]
