@@ -95,6 +95,10 @@ The third pair was not adjacent, and covers other seconds. Alerts, panels and lo
 
 The estimate of 0.04 ns per row was wrong. A run's conditions take about 0.13 on this machine, where most of that is waiting for memory, and dictionaries, bucket bounds and builds take the rest.
 
+**Projections were faster where they fitted.** The data of `--sparse` has five filtered columns. With 16 M rows and 2,048 MB of cache, one run each, the median search for an hour's newest lines took 3.2 ms before
+and 4.8 after, and for 5 minutes 2.5 and 2.9. That is 0.05 against 0.13 ns per row, with 448 against 222 MB of indexes. The whole mix took 2.7 and 3.4 ms. The later build also had other changes, and 144 M rows,
+where projections did not fit, were not run. Half of a condition's time is in its lists, so a cumulative bitmap for each 16th of the rows would gain some of it back, for another byte per row and column.
+
 ## Only often searched columns
 
 Scans were counted without end, so every replica eventually indexed every column: 112 GB at `tenth`, beside an hour of 63 GB that did not fit. By calculation, the services from rank 6 on have 70% of the rows,
@@ -102,3 +106,19 @@ and their indexes save 0.15 of 150 cores. An index of 2 bytes per row saves abou
 
 Above a tenth of its capacity, the index cache now halves all counts every 10 s, so a build needs about 0.4 scans a second. Above 15%, it removes an index at a tenth of a scan a second, and a run's layout likewise.
 Below those shares a single user's searches still get indexes. A segment's threshold now starts at the assumed cost of the build, and not at one scan.
+
+On the searcher above, whose columns are all searched often, a search cost 4.4 and 4.7 ms with this rule, and the indexes had about 400 MB. The memory that it saves at `tenth` was not measured by itself.
+
+## What remains
+
+On that searcher no function has over 6% of the samples, and most costs are cache misses.
+
+| Cost | Measured | Least, by its bytes or misses |
+|---|--:|--:|
+| A run's row, for newest lines | 0.17 ns | 0.06 |
+| A segment outside runs; a shard has about 30 | 25 to 45 µs | 5 |
+| A segment that a look-up rules out | 10 µs | 1 |
+
+Prefetching the next block's bitmaps and lists changed nothing: their share of the samples went from 8.2 to 8.0%.
+
+A look-up spends 13% of that in the working set, 22% on the reader, 15% in the chunk cache and 10% in the filter. A path without jobs would save about a third. One probe per run needs another copy of the filters, 8 bytes per row. Neither was built.
