@@ -106,10 +106,15 @@ async fn selects_the_largest_of_many_groups_in_one_search(administrator: Client)
         let rows = reader.fetch_json("GET /_cat/usage/keys?format=json", "").await;
         rows[0]["total.searches"].as_str().unwrap().parse::<u64>().unwrap()
     };
-    fetch_rows(&reader, "FROM groups | KEEP number | LIMIT 1").await;
+    // A late root is hedged, which usage counts as a further search, unless the search waits for writes.
+    let fetch_unhedged_rows = async |query: &str| {
+        reader.fetch_json("POST /_query?wait_for_writes=true", json!({"query": query})).await["values"]
+            .clone()
+    };
+    fetch_unhedged_rows("FROM groups | KEEP number | LIMIT 1").await;
     let old_search_count = count_searches().await;
     let query = "FROM groups | STATS n = COUNT(*) BY number | SORT n DESC, number DESC | LIMIT 3";
-    assert_eq!(fetch_rows(&reader, query).await, json!([[2, null], [2, 2_999], [1, 2_998]]));
+    assert_eq!(fetch_unhedged_rows(query).await, json!([[2, null], [2, 2_999], [1, 2_998]]));
     assert_eq!(count_searches().await, old_search_count + 1);
 }
 
