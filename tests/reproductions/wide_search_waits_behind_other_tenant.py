@@ -5,7 +5,7 @@ Trigger: `acme` writes documents with many fields, within its write rate, and se
 searches take no set view.
 """
 
-# Expected failure: depends on timing
+# Cores: exclusive
 
 import collections
 import json
