@@ -5,7 +5,88 @@
 **Questions, written before the runs.** One machine with a namespace for each node holds a sixteenth of `tenth`'s hour. Its plateau has a p99 of 35 ms, so it shows the transitions and the bytes, but not the tail of 150 machines.
 On one layout of machines, what do `tenth` and `hot-index` take before and after the changes to units, fills, calls and owners, and what makes the remaining searches slow?
 
-The sections below this one are of 0.5.0.
+**Answer.** The quiet plateau's p99 fell from 320-970 ms to 107-280, beside a limit of about 90 on these links. The whole surge still misses by 8 to 65 times.
+Its tail now comes from a cold start that lasts into the ramp, from indexers whose hosts take half of their CPU, and from scale-in. `hot-index` still collapses.
+
+### Four runs of `tenth`
+
+One run each on 171 machines, without link-time optimization, with compressed bulks. An indexer preloaded on 8 cores and was then pinned to 2. Hosts took 10% of the searchers' CPU, and up to half of single indexers', at other times in each run.
+For 9b7ab110 we chose the indexers that lost least in a short test, which predicted nothing. **No run counts by the benchmark's rules:** in three, the results of the generator with the largest service are missing, so their counts cover five sixths of the searches, and two audits were ended early.
+
+| | Target | 5e830a66, before | 9b7ab110 | f0c8363c | a92478da, last |
+|---|--:|--:|--:|--:|--:|
+| Generators in the figures, of 6 | | 5 | 5 | 6 | 5 |
+| Surge: p99, ms | 100 | 2,747 | failed | 832 | 6,464 |
+| Surge: p50, ms | 20 | 35 | 32 | 22.5 | 29 |
+| Lowest p99 of the plateau's windows, ms | | 320 | 147 | 107 | 197 |
+| The window in which the hot services change: p99; failed | 500; 0 | failed; 489 | 1,809; 4 | 1,637; 0 | 1,424; only wide ones |
+| Failed searches; of those, from empty caches | 0 | 4,336; 2,510 | 13,815; 4,462 | 3,880; 3,315 | 5,840; 2,989 |
+| Failed bulks; of those, from empty caches | 0 | 634; 634 | 502; 0 | 3,166; 0 | 5,924; 0 |
+| Wide traces: p50, ms | | 2,945 | 892 | 279 | [failed](bugs/wide-searches-hang-after-shard-moves.md) |
+| Seconds 210 to 265: fills, MB/s | 140 | 929 | 1,195 | 333 | 988 |
+| Searchers' CPU per search, ms | 11 | 17.3 | 15.7 | 10.8 | 14.7 |
+| Leaf, shard and partition calls per search | | 6.7 | 4.6 | 3.1 | 4.4 |
+| Wait for views per search, ms | | 91 | 5.3 | 6.1 | 669 |
+| The links' round trip: p50; p99; p99.9, ms | | 3.4; 54; 181 | 2.8; 27; 64 | 2.8; 32; 91 | 2.8; 38; 108 |
+| Wrong answers; checked | 0 | 0; 46,424 | 0; 60,466 | 0; 62,892 | 0; 52,567 |
+
+The last two differ by three small changes, and mostly by their hosts. In the last, one indexer lost about 3 of 8 cores from second 150 to 330, two others lost 2 to 3 at times, and shards moved about 50 times.
+The limit is counted as before: four round trips and 3 ms make a p50 of 14 ms, and with ten calls one search in 100 meets the links' p99.9.
+
+### Phases of f0c8363c
+
+A searcher has finished a phase once it coordinates no further search of up to 50 indexes that takes over 1 s. Shares are of two-core machines, of which one core serves the tunnel. No searcher has a disk cache.
+
+| Phase | Half, 90%, last (s) | Before | Limit (s) | User, kernel, idle, stolen (%) | Fills, MB/s | Longest phase of the slow narrow searches |
+|---|---|---|--:|---|--:|---|
+| Empty caches | 95, 110, 115 | 110, 170, 170 | 22 | 21, 34, 31, 14 | 1,044 | views 23%, the store 23%, owners' bytes 14%, an unanswered leaf 10% |
+| Scale-out | 35, 50, 205 | not finished | 13 | 8, 15, 67, 9 | 2,499 | views 18%, the store 18%, owners' bytes 14%, fetches 12% |
+| Plateau | | | | 11, 11, 68, 11 | 333 | views 74%, fetches 8% |
+| The hot services change | 0, 80, 85 | 60, 80, 80 | 2 | 12, 13, 65, 9 | 977 | a core 35%, views 20%, gates 18% |
+| Scale-in | not finished | not finished | 22 | 23, 27, 33, 17 | 1,322 | views 36%, the store 15%, fetches 10% |
+
+The last of scale-out and of the hot change are late because of slow indexers, from second 250 on.
+
+### What stands in the way, worst first
+
+1. **An indexer that loses half of its CPU.** Searches add only 0.3 cores to an indexer now (0.6 before), but it needs 1.1 of its 2. Its commits then fall behind, bulks get 429, and views take seconds. Quarantines move its shards, and alternate when several are slow.
+   Views are the longest phase of 70% of the plateau's slow searches. This cause failed the bulks of the last three runs after their cold start, and none of the first, so the changes may have made it worse.
+2. **The cold start lasts 110 s,** half of it in the ramp. Twenty one-core searchers receive 52 MB/s each, and the hour has 63 GB. Owners no longer send 600 MB/s, which saved the bulks but made the store's 4,400 reads a second the limit: 9b7ab110 asked for 6,700, and f0c8363c for 2,900.
+3. **Scale-in still moves 690 MB/s.** Searches read 58 to 80 of a row's 85 bytes, so twenty caches cannot keep them beside partitions and derived data.
+4. **A newly hot index queues for about 5 s** on its newest homes, until they have more replicas.
+5. **Wide searches and look-ups wait for the slowest of up to six owners,** without leases. Look-ups are a tenth of the searches, with a p90 of 233 ms.
+6. **Fills are 1,733 bytes per line** against 700: new replicas, each replica's copy of fresh segments, and the partitions' second copy.
+
+### `hot-index`
+
+One run each, with 5 to 38 searchers of 8 cores. The last was ended after 270 s. `cost-gates.md` has the first column.
+
+| | 0.5.0 | 9b7ab110 | a92478da |
+|---|--:|--:|--:|
+| From empty caches, first minute: answered of 574 a second | 229 | 0.7 | 0.6 |
+| Plateau: answered of 4,300 a second | 2,015 | 1,745 | 2,191 |
+| CPU per answer, ms; the tier has 70 | 94 | 82 | 68 |
+| Leaf and shard calls per answer | 52 | 34 | 29 |
+
+Searchers use 4.2 of their 8 cores: tunnels and hosts take 2, and the rest is idle while other searchers' queues are 350 ms long. An answer still executes 700 segments.
+**The cold start became worse.** Five searchers receive 125 MB/s each, and nearly every admitted search times out in a leaf. We guessed that a forced second replica of each slot was the cause, but removing it changed nothing.
+The gates no longer count loaded bytes, which is the next suspect. The hosts of those five also took 22 and 28% of their CPU.
+
+### What the changes cost
+
+`surge --profile local --sparse` at a fifth of its size, on 8 cores, three alternating runs:
+
+| | 5e830a66 | f0c8363c |
+|---|--:|--:|
+| p99, ms | 13.8; 19.4; 11.5 | 17.3; 21.0; 15.7 |
+| Id look-ups: p99, ms | 26; 30; 24 | 35; 62; 44 |
+| Searchers' CPU per search, ms | 1.68; 1.67; 1.47 | 1.74; 1.72; 1.74 |
+| Fills on the plateau, bytes per line | 673; 603; 646 | 1,015; 1,028; 1,042 |
+| An idle searcher, MB | 29.1; 29.4; 29.7 | 30.4; 30.4; 31.6 |
+
+The added slow searches wait in their fetch, probably because rows are warmed later. Over the whole run fills rose by 15%. `compare` lost nothing on 1.5 M lines, in three alternating runs.
+
+The sections below are of 0.5.0.
 
 ## `curlew`
 
