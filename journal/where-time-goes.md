@@ -30,7 +30,7 @@ For 9b7ab110 we chose the indexers that lost least in a short test, which predic
 | The links' round trip: p50; p99; p99.9, ms | | 3.4; 54; 181 | 2.8; 27; 64 | 2.8; 32; 91 | 2.8; 38; 108 |
 | Wrong answers; checked | 0 | 0; 46,424 | 0; 60,466 | 0; 62,892 | 0; 52,567 |
 
-The last two differ by three small changes, and mostly by their hosts. In the last, one indexer lost about 3 of 8 cores from second 150 to 330, two others lost 2 to 3 at times, and shards moved about 50 times.
+The last two differ by three small changes, and mostly by their hosts. In the last, one indexer lost about 3 of 8 cores from second 150 to 330, two others lost 2 to 3 at times, and shards moved about 55 times.
 The limit is counted as before: four round trips and 3 ms make a p50 of 14 ms, and with ten calls one search in 100 meets the links' p99.9.
 
 ### Phases of f0c8363c
