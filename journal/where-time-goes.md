@@ -5,7 +5,7 @@
 **Questions, written before the runs.** One machine with a namespace for each node holds a sixteenth of `tenth`'s hour. Its plateau has a p99 of 35 ms, so it shows the transitions and the bytes, but not the tail of 150 machines.
 On one layout of machines, what do `tenth` and `hot-index` take before and after the changes to units, fills, calls and owners, and what makes the remaining searches slow?
 
-**Answer.** The quiet plateau's p99 fell from 320-970 ms to 107-280, beside a limit of about 90 on these links. The whole surge still misses by 8 to 65 times.
+**Answer.** `local` [became slower](#what-the-changes-cost). At `tenth`, the quiet plateau's p99 fell from 320-970 ms to 107-280, beside a limit of about 90 on these links. The whole surge still misses by 8 to 65 times.
 Its tail now comes from a cold start that lasts into the ramp, from indexers whose hosts take half of their CPU, and from scale-in. `hot-index` still collapses.
 
 ### Four runs of `tenth`
@@ -73,6 +73,10 @@ Searchers use 4.2 of their 8 cores: tunnels and hosts take 2, and the rest is id
 The gates no longer count loaded bytes, which is the next suspect. The hosts of those five also took 22 and 28% of their CPU.
 
 ### What the changes cost
+
+**`local` became slower.** At time scale 0.25, in three alternating runs, its p99 was 753, 486 and 986 ms, against 1,026, 122 and 131 in 0.5.0. Fills on the plateau tripled, and new searchers did 55% of the work instead of 74%.
+The windows reach 100 ms only after 80 s, where 0.5.0 needed 30 to 50. So scale-out is still in progress on the plateau. The likely cause is that moves wait up to 20 s and are paced, while three searchers are the only sources; it was not bisected.
+It was measured only after the last change. The smaller surge in namespaces had shown a gain, from 136 to 72 ms, but it has no disk caches and a seventh of the rows per searcher.
 
 `surge --profile local --sparse` at a fifth of its size, on 8 cores, three alternating runs:
 
