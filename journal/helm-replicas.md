@@ -15,7 +15,8 @@ An autoscaler that acts between the `lookup` and the apply still causes a confli
 ## Stopping every node
 
 KEDA undoes 0 replicas. Its pause annotation would need a second mechanism for clusters without it, and both forget the count. `stopped=true` instead gives the pods a scheduling gate
-and the Deployments the `Recreate` strategy. The upgrade that removes the gate keeps that strategy, since a rolling update would start a quarter of the pods every 30 s.
+and the Deployments the `Recreate` strategy. The upgrade that removes the gate sets `maxSurge: 100%`, since the usual 25% would start a quarter of the pods every 30 s.
+Keeping `Recreate` for it [was a bug](bugs/rollout-restart-stops-tier.md).
 It costs one pending pod per replica.
 
 ## Zones

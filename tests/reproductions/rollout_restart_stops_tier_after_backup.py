@@ -8,8 +8,6 @@ The control omits the stop and the start. Requires `helm`, `kubectl`, `etcd` and
 DUNLIN_CHART overrides the chart's directory.
 """
 
-# Expected failure: always
-
 import os
 import sys
 import tempfile

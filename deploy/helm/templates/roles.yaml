@@ -27,13 +27,15 @@ spec:
   {{- end }}
   # Gives each new pod time to fill its cache before the next old one stops.
   minReadySeconds: 30
-  {{- if or $.Values.stopped (dig "spec" "template" "spec" "schedulingGates" list $live) }}
-  # All pods stop at once, and start at once afterwards.
+  {{- if $.Values.stopped }}
+  # All pods stop at once.
   strategy: {type: Recreate}
   {{- else }}
   strategy:
     type: RollingUpdate
-    rollingUpdate: {maxUnavailable: 0, maxSurge: 25%}
+    # After a stop all pods start at once. That strategy lasts until the next upgrade, so it must be safe for a restart.
+    {{- $isStarting := dig "spec" "template" "spec" "schedulingGates" list $live | empty | not }}
+    rollingUpdate: {maxUnavailable: 0, maxSurge: {{ ternary "100%" "25%" $isStarting }}}
   {{- end }}
   selector:
     matchLabels: {{ $labels }}

@@ -1,0 +1,9 @@
+# After a backup, a rolling restart deleted every pod
+
+- **Found by** an independent model's test of the operator's tools.
+- **Symptom.** After `stopped=true` and `stopped=false`, `kubectl rollout restart` left 0 of 6 pods.
+- **Cause.** The start used the `Recreate` strategy, and only a later `helm upgrade` replaced it.
+- **Fix.** The start is a rolling update with `maxSurge: 100%` and `maxUnavailable: 0`, so the strategy that stays removes no pod before its replacement is ready.
+- **Rejected.** A hook that resets the strategy needs a Kubernetes client and a role.
+- **Cost.** Until the next `helm upgrade`, a restart starts all replacements at once, as far as machines are available.
+- **Test.** `rollout_restart_stops_tier_after_backup.py`.
