@@ -3,8 +3,6 @@
 Trigger: its output goes to /dev/full. In the control it goes to /dev/null.
 """
 
-# Expected failure: always
-
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -20,7 +18,7 @@ def list_checks(cluster: LocalCluster, is_control: bool) -> Iterator[Check]:
     command = create_command(get_api_port(cluster), "ingest", str(path), "--index=logs")
     with open("/dev/null" if is_control else "/dev/full", "w") as output_file:
         result = subprocess.run(command, stdout=output_file, stderr=output_file, timeout=120, check=False)
-    yield f"exit status {result.returncode} is that of a panic", False, result.returncode not in (0, 1)
+    yield "the exit status", 0 if is_control else 1, result.returncode
 
 
 run_with_control(list_checks)

@@ -5,6 +5,7 @@
 mod allocator;
 mod blob_server;
 mod client;
+mod console;
 mod dev;
 mod ingest;
 mod key;
@@ -24,12 +25,13 @@ mod verify;
 use std::io::IsTerminal;
 use std::process::ExitCode;
 
-use anstream::eprintln;
 use anyhow::Result;
 use clap::{Parser, Subcommand, ValueEnum};
 use dunlin_api::json_members;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
+
+use crate::console::eprintln;
 
 /// glibc returns every large buffer to the kernel, which multiplies the cost of a large RPC. See `journal/allocator.md`.
 #[global_allocator]
@@ -92,7 +94,7 @@ enum LogFormat {
 fn main() -> ExitCode {
     // Only a restart needs the path, and reports any error.
     let _ = node::get_executable_path();
-    match run_command(Arguments::parse()) {
+    match run_command(Arguments::parse()).and_then(|()| console::check_output()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -1,12 +1,12 @@
 //! `dunlin retire` and `dunlin activate`.
 
-use anstream::println;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use dunlin_core::Environment;
 use dunlin_store::layout::RETIREMENT_KEY;
 use dunlin_store::{MissingListAction, Store, StoreGenerations};
 
+use crate::console::println;
 use crate::store_arguments::{EMPTY_STORE_MESSAGE, StoreArguments};
 use crate::verify::verify_objects;
 

@@ -1,9 +1,9 @@
 //! `dunlin status`.
 
-use anstream::print;
 use anyhow::Result;
 
 use crate::client::{ClusterArguments, ClusterClient};
+use crate::console::println;
 
 const NODES_QUERY: &str =
     "v&h=node,role,state,cpu,shards,replicas,searches,cache.memory,cache.disk,store.read";
@@ -15,6 +15,6 @@ pub async fn print_status(arguments: &ClusterArguments) -> Result<()> {
         client.fetch_text(&["_cat", "nodes"], NODES_QUERY),
         client.fetch_text(&["_cat", "owners"], "v")
     )?;
-    print!("{nodes}\n{shards}\nhealth: {health}");
+    println!("{nodes}\n{shards}\nhealth: {}", health.trim_end());
     Ok(())
 }

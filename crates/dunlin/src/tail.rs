@@ -14,12 +14,12 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
-use anstream::eprintln;
 use anyhow::{Context, Result};
 use clap::Args;
 use serde_json::{Value, json};
 
 use crate::client::{ClusterArguments, ClusterClient};
+use crate::console::eprintln;
 use crate::search::{
     Hit, HitWriter, MAX_PAGE_BYTES, QueryArguments, TimeBounds, compute_next_page_size, format_cursor,
     parse_time_bound,

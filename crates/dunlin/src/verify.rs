@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use anstream::{eprintln, println};
 use anyhow::{Result, ensure};
 use clap::Args;
 use dunlin_core::Environment;
 use dunlin_store::layout::RETIREMENT_KEY;
 use dunlin_store::{MissingListAction, Store, StoreGenerations};
 
+use crate::console::{eprintln, println};
 use crate::store_arguments::{EMPTY_STORE_MESSAGE, StoreArguments};
 
 #[derive(Args, Debug)]

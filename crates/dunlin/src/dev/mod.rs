@@ -13,7 +13,6 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anstream::{eprintln, println};
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use serde_json::Value;
@@ -22,6 +21,7 @@ use tokio::net::TcpListener;
 use self::control::{ControlSocket, ScaleRequest};
 use self::supervisor::Supervisor;
 use crate::blob_server::StoreProfile;
+use crate::console::{eprintln, println};
 use crate::node::TlsArguments;
 use crate::plain_http::PlainHttpPolicy;
 use crate::signal::ShutdownSignal;

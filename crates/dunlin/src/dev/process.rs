@@ -9,11 +9,12 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use anstream::eprintln;
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal};
 use tokio::net::TcpSocket;
 use tokio::process::{Child, Command};
+
+use crate::console::eprintln;
 
 /// Below the ephemeral range, so that no outgoing connection takes the port of a node that is restarting.
 const PORT_RANGE: std::ops::Range<u16> = 10_000..32_000;

@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anstream::eprintln;
 use anyhow::{Result, bail};
 use clap::ValueEnum;
 use futures::future::join_all;
@@ -12,6 +11,7 @@ use tokio::sync::watch;
 use super::control::{NodeCounts, ScaleRequest};
 use super::process::Process;
 use super::{DevArguments, SUPERVISION_INTERVAL};
+use crate::console::eprintln;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_FAILED_START_COUNT: u32 = 4;

@@ -27,7 +27,6 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anstream::{eprintln, println};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueEnum};
@@ -45,6 +44,7 @@ use self::line_format::LineFormat;
 use self::line_time::{TimeArguments, TimeParser};
 use self::records::RecordReader;
 use crate::client::{ClusterArguments, ClusterClient};
+use crate::console::{eprintln, println};
 use crate::signal::ShutdownSignal;
 use crate::terminal::escape_text;
 

@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 
-use anstream::eprintln;
 use anyhow::Result;
 use futures::{StreamExt, stream};
 use serde::Deserialize;
@@ -11,6 +10,7 @@ use serde_json::{Map, Value, json};
 use super::output::HitWriter;
 use super::point_in_time::PointInTime;
 use super::{Hit, MISSING_TIME, SearchArguments};
+use crate::console::eprintln;
 use crate::terminal::escape_text;
 
 const CONCURRENT_HIT_COUNT: usize = 4;

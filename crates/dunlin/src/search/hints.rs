@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use anstream::eprintln;
 use anyhow::Result;
 use fancy_regex::Regex;
 use serde::Deserialize;
@@ -10,6 +9,7 @@ use serde_json::Value;
 
 use super::QueryArguments;
 use crate::client::ClusterClient;
+use crate::console::eprintln;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]

@@ -8,7 +8,6 @@ mod patterns;
 mod point_in_time;
 mod table;
 
-use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use jiff::{Span, SpanRelativeTo, Timestamp};
@@ -24,6 +23,7 @@ pub use self::patterns::{PatternsArguments, run_patterns};
 use self::point_in_time::PointInTime;
 pub use self::table::{EsqlArguments, run_query};
 use crate::client::{ClusterArguments, ClusterClient, OversizedResponse, parse_index_expression};
+use crate::console::eprintln;
 
 const PAGE_SIZE: usize = 2_000;
 pub const MAX_PAGE_BYTES: usize = 64 << 20;

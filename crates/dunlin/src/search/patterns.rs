@@ -1,6 +1,5 @@
 //! `dunlin patterns`: one ES|QL query that groups messages by `CATEGORIZE`.
 
-use anstream::eprintln;
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use serde_json::value::to_raw_value;
@@ -9,6 +8,7 @@ use serde_json::{Value, json};
 use super::table::Table;
 use super::{QueryArguments, TimeBounds, parse_time_bound};
 use crate::client::{ClusterArguments, ClusterClient};
+use crate::console::eprintln;
 
 /// In text, a longer pattern or example is cut.
 const MAX_TEXT_CHARACTERS: usize = 160;

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anstream::eprintln;
 use anyhow::{Context, Result};
 use reqwest::Method;
 use serde::Deserialize;
@@ -14,6 +13,7 @@ use tokio::task::JoinHandle;
 
 use super::{SearchResponse, fetch_page};
 use crate::client::{ClusterClient, FailedAttempt, RetrySchedule};
+use crate::console::eprintln;
 
 /// How long the cluster holds the point in time of a command that was killed or suspended.
 const KEEP_ALIVE: &str = "10m";

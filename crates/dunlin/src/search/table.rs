@@ -2,7 +2,6 @@
 
 use std::io::{BufWriter, IsTerminal, Write};
 
-use anstream::eprintln;
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde::Deserialize;
@@ -12,6 +11,7 @@ use serde_json::{Value, json};
 use super::csv::{BYTE_ORDER_MARK, format_cell};
 use super::{TimeBounds, parse_time_bound};
 use crate::client::{ClusterArguments, ClusterClient};
+use crate::console::eprintln;
 use crate::json_members::decode_value;
 use crate::terminal::{escape_json, escape_text};
 
