@@ -3,8 +3,6 @@
 Trigger: the truncated file's key has 300 bytes, too many for its file name. In the control it has 30.
 """
 
-# Expected failure: always
-
 import os
 from collections.abc import Iterator
 from pathlib import Path

@@ -22,7 +22,7 @@ use crate::object_file::{ObjectRecord, StagedFile, StagedObject};
 use crate::statistics::Statistics;
 
 const ENCODED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-');
-/// A file name has at most 255 bytes. A longer key is only in its file's record.
+/// A file name has at most 255 bytes. A longer key is in a second file, see `get_key_path`.
 const MAX_ENCODED_KEY_BYTES: usize = 225;
 
 pub(crate) struct Object {
@@ -34,13 +34,17 @@ pub(crate) struct Object {
 }
 
 impl Object {
-    /// Fails only if neither the file's record nor its name has the key.
+    /// Fails only if neither the file's record, its name nor its key file has the key.
     fn load_file(number: u64, path: PathBuf) -> io::Result<Self> {
         let error = match ObjectRecord::read_from_file(&path) {
             Ok(record) => return Ok(Self { number, record, path, is_damaged: false }),
             Err(error) => io::Error::other(format!("cannot read {}: {error}", path.display())),
         };
-        let Some((_, Some(key))) = parse_file_name(&path) else { return Err(error) };
+        let Some(key) = get_key_path(&path)
+            .map_or_else(|| parse_file_name(&path)?.1, |path| fs::read_to_string(path).ok())
+        else {
+            return Err(error);
+        };
         tracing::error!(key, %error, "an object's file is damaged");
         Ok(Self { number, record: ObjectRecord { key, ..ObjectRecord::default() }, path, is_damaged: true })
     }
@@ -146,6 +150,15 @@ fn parse_file_name(path: &Path) -> Option<(u64, Option<String>)> {
     Some((number, parts.next().map(|key| percent_decode_str(key).decode_utf8_lossy().into_owned())))
 }
 
+/// The file with a copy of the key, if `object_path` lacks it. Each start rewrites the copy, so it is not synchronized.
+fn get_key_path(object_path: &Path) -> Option<PathBuf> {
+    parse_file_name(object_path)?.1.is_none().then(|| object_path.with_extension("key"))
+}
+
+fn write_key_file(object_path: &Path, key: &str) -> io::Result<()> {
+    get_key_path(object_path).map_or(Ok(()), |path| fs::write(path, key))
+}
+
 fn acquire_lock(path: &Path) -> io::Result<File> {
     // An existing `path` is a file or a directory.
     let file = File::create_new(path).or_else(|_| File::open(path))?;
@@ -186,6 +199,9 @@ impl Storage {
             let path = format_object_path(&storage.objects_path, number, &object.record.key);
             if path != object.path {
                 fs::rename(std::mem::replace(&mut object.path, path), &object.path)?;
+            }
+            if !object.is_damaged {
+                write_key_file(&object.path, &object.record.key)?;
             }
             storage.publish_object(object)?;
             *storage.next_number.get_mut() = number + 1;
@@ -259,7 +275,9 @@ impl Storage {
         condition.check_object(self.find_object(&keys[0]).as_deref())?;
         let number = self.allocate_number();
         let path = format_object_path(&self.objects_path, number, &keys[0]);
-        fs::rename(&staged.file.path, &path).map_err(convert_io_error)?;
+        write_key_file(&path, &keys[0])
+            .and_then(|()| fs::rename(&staged.file.path, &path))
+            .map_err(convert_io_error)?;
         self.synchronize_directory();
         self.publish_object(Object { number, record: staged.record, path, is_damaged: false })
             .unwrap_or_else(abort_process);
@@ -302,10 +320,12 @@ impl Storage {
 
 /// A missing file counts as removed.
 fn remove_object_file(object: &Object) -> io::Result<()> {
-    match fs::remove_file(&object.path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result,
-    }
+    [object.path.clone()].into_iter().chain(get_key_path(&object.path)).try_for_each(|path| {
+        match fs::remove_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    })
 }
 
 /// After a failure in the middle of a commit, the index and the disk may disagree, and a restart could undo a
