@@ -1,6 +1,6 @@
 """`dunlin ingest` does not take the start of a message for a part of its time, or an offset for a part of the message.
 
-Trigger: `+10 users`, `PM:`, `UTC +1000` and `+10 % ls` after the time. The control has unambiguous spellings.
+Trigger: `+10 users`, `PM:` and `+10 % ls` after the time of a first line. The control has unambiguous spellings.
 """
 
 # Expected failure: always
@@ -16,7 +16,6 @@ def list_checks(cluster: LocalCluster, is_control: bool) -> Iterator[Check]:
     cases = [
         ("+10 users", "10 users", "11:00"),
         ("PM: suspend entry", "kernel PM: suspend entry", "11:00"),
-        ("UTC +1000 started", "+1000 started", "01:00"),
         ("+10 % ls", "+10:00 ls", "01:00"),
     ]
     for case_index, (trigger_text, control_text, expected_time) in enumerate(cases):

@@ -3,8 +3,6 @@
 Trigger: a duration of 1.5 s in nanoseconds, in a column before `created_at`. In the control it is 0.15 s.
 """
 
-# Expected failure: always
-
 from collections.abc import Iterator
 
 from clients_support import get_api_port, ingest_content

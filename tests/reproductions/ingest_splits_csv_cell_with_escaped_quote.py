@@ -3,8 +3,6 @@
 Trigger: a quoted cell with a line break and a quote that is escaped by a backslash. `--control` doubles the quote.
 """
 
-# Expected failure: always
-
 import os
 import subprocess
 from typing import Any

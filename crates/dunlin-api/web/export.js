@@ -32,8 +32,8 @@ function formatSource(hit) {
 function formatCell(values = []) {
   const json = values.length > 1 ? `[${values.join(",")}]` : (values[0] ?? "");
   const text = formatValue(json);
-  // A spreadsheet would run such a string as a formula.
-  const isFormula = json.startsWith('"') && /^\s*[=+@-]/.test(text) && text !== "@timestamp";
+  // A spreadsheet would run such a string as a formula. One that looks escaped is too, so that an import restores it.
+  const isFormula = json.startsWith('"') && /^'*\s*[=+@-]/.test(text) && text !== "@timestamp";
   return `"${isFormula ? "'" : ""}${text.replaceAll('"', '""')}"`;
 }
 

@@ -20,6 +20,8 @@ pub struct RowSplitter {
     cell_offset: usize,
     /// The current cell has no closing quote before it.
     scanned_offset: usize,
+    /// The current cell has a `\"` that cannot close it, so a backslash escapes its quotes.
+    has_backslash_escapes: bool,
     line_number: u64,
     cells: Vec<String>,
 }
@@ -57,34 +59,46 @@ impl RowSplitter {
     fn read_cell(&mut self, is_input_ended: bool) -> Option<(String, usize)> {
         let (start, terminators) = (self.cell_offset, [self.delimiter, '\n']);
         if self.text[start..].starts_with('"') {
-            match self.find_closing_quote() {
-                Some(end)
-                    if let rest = self.text[end + 1..].trim_start_matches(' ')
-                        && rest.starts_with(terminators) =>
-                {
-                    self.scanned_offset = 0;
-                    return Some((
-                        self.text[start + 1..end].replace("\"\"", "\""),
-                        self.text.len() - rest.len(),
-                    ));
-                }
-                None if !is_input_ended && self.text.len() - self.row_offset <= MAX_DOCUMENT_BYTES => {
-                    return None;
-                }
-                _ => self.scanned_offset = 0,
+            let closing_offset = self.find_closing_quote();
+            if closing_offset.is_none()
+                && !is_input_ended
+                && self.text.len() - self.row_offset <= MAX_DOCUMENT_BYTES
+            {
+                return None;
+            }
+            self.scanned_offset = 0;
+            let has_backslash_escapes = std::mem::take(&mut self.has_backslash_escapes);
+            if let Some((end, end_offset)) =
+                closing_offset.and_then(|end| Some((end, self.find_terminator(end + 1)?)))
+            {
+                let escaped_quote = if has_backslash_escapes { "\\\"" } else { "\"\"" };
+                return Some((self.text[start + 1..end].replace(escaped_quote, "\""), end_offset));
             }
         }
         let end = start + self.text[start..].find(terminators)?;
         Some((self.text[start..end].to_owned(), end))
     }
 
+    /// The offset of the delimiter or LF that follows `offset` after optional spaces.
+    fn find_terminator(&self, offset: usize) -> Option<usize> {
+        let rest = self.text[offset..].trim_start_matches(' ');
+        rest.starts_with([self.delimiter, '\n']).then(|| self.text.len() - rest.len())
+    }
+
     fn find_closing_quote(&mut self) -> Option<usize> {
         let mut offset = self.scanned_offset.max(self.cell_offset + 1);
         while let Some(distance) = self.text[offset..].find('"') {
-            if !self.text[offset + distance + 1..].starts_with('"') {
-                return Some(offset + distance);
+            let quote_offset = offset + distance;
+            let preceding_text = &self.text[offset..quote_offset];
+            let is_escaped = (distance - preceding_text.trim_end_matches('\\').len()) % 2 == 1;
+            offset = quote_offset + 1;
+            if !self.has_backslash_escapes && self.text[offset..].starts_with('"') {
+                offset += 1;
+            } else if is_escaped && (self.has_backslash_escapes || self.find_terminator(offset).is_none()) {
+                self.has_backslash_escapes = true;
+            } else {
+                return Some(quote_offset);
             }
-            offset += distance + 2;
         }
         self.scanned_offset = self.text.len();
         None
@@ -116,11 +130,19 @@ mod tests {
     }
 
     #[test]
+    fn backslash_escapes_a_quote_that_cannot_close_its_cell() {
+        let lines = [r#""a, \"b\", c"#, r#"\"d\"",1"#, r#""C:\",2"#, r#""\""e\""",3"#];
+        let actual = Vec::from_iter(split_rows(&lines.join("\n")).into_iter().map(|row| row.cells));
+        assert_eq!(actual, [["a, \"b\", c\n\"d\"", "1"], ["C:\\", "2"], [r#"\"e\""#, "3"]]);
+    }
+
+    #[test]
     fn rows_hold_all_of_any_text() {
         let mut random = fastrand::Rng::with_seed(1);
         for _ in 0..20_000 {
-            let text =
-                String::from_iter((0..16).filter_map(|_| random.choice(['"', '"', ',', '\n', ' ', 'é'])));
+            let text = String::from_iter(
+                (0..16).filter_map(|_| random.choice(['"', '"', ',', '\n', ' ', 'é', '\\'])),
+            );
             assert_eq!(Vec::from_iter(split_rows(&text).into_iter().map(|row| row.text)).join("\n"), text);
         }
     }

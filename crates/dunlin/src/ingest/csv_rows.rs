@@ -6,6 +6,7 @@ use serde_json::Value;
 
 use super::csv_cells::{Row, RowSplitter};
 use super::input::{InputFormat, InputLine, LineContent};
+use crate::search::csv::needs_formula_escape;
 
 const DELIMITERS: [char; 4] = ['|', '\t', ';', ','];
 /// One of these ends the name of a time column, in lowercase.
@@ -18,11 +19,20 @@ pub struct CsvReader {
     column_names: Vec<String>,
     /// The header has spaces around its names, so those around cells are no data either.
     is_padded: bool,
+    /// The header starts as that of `dunlin search --csv` and of the page's export.
+    is_own_export: bool,
 }
 
-/// Exports, Dunlin's too, put `'` before text that a spreadsheet would run.
-fn remove_formula_escape(cell: &str) -> &str {
-    cell.strip_prefix('\'').filter(|text| text.trim_start().starts_with(['=', '+', '-', '@'])).unwrap_or(cell)
+/// Exports put `'` before text that a spreadsheet would run. Only Dunlin's also put it before a quotation such as
+/// `'--force'`, so in another file an apostrophe that is closed is text.
+fn remove_formula_escape(cell: &str, is_own_export: bool) -> &str {
+    let is_quotation =
+        |text: &str| text.split('\'').skip(1).any(|rest| !rest.starts_with(char::is_alphanumeric));
+    cell.strip_prefix('\'')
+        .filter(|text| {
+            needs_formula_escape(text) && (is_own_export || !text.starts_with('\'') && !is_quotation(text))
+        })
+        .unwrap_or(cell)
 }
 
 fn is_column_name(cell: &str) -> bool {
@@ -65,11 +75,13 @@ impl CsvReader {
             let mut splitter = RowSplitter::new(delimiter);
             splitter.add_line(0, first_line);
             let cells = splitter.take_row(true).map(|row| row.cells).unwrap_or_default();
+            let is_own_export = first_line.starts_with("\"_index\",");
             Self {
                 splitter,
+                is_own_export,
                 column_names: cells
                     .iter()
-                    .map(|cell| remove_formula_escape(cell.trim()).to_owned())
+                    .map(|cell| remove_formula_escape(cell.trim(), is_own_export).to_owned())
                     .collect(),
                 is_padded: cells.iter().any(|cell| cell != cell.trim()),
             }
@@ -125,7 +137,11 @@ impl CsvReader {
             let separator = if members.is_empty() { "" } else { "," };
             let _ = match is_decimal_number(cell) {
                 true => write!(members, "{separator}{key}:{cell}"),
-                false => write!(members, "{separator}{key}:{}", Value::from(remove_formula_escape(cell))),
+                false => write!(
+                    members,
+                    "{separator}{key}:{}",
+                    Value::from(remove_formula_escape(cell, self.is_own_export))
+                ),
             };
         }
         format!("{{{members}}}")
@@ -135,6 +151,29 @@ impl CsvReader {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn read_cell(header: &str, cell: &str) -> Value {
+        let mut reader = CsvReader::read_header(header, InputFormat::Csv).unwrap();
+        match reader.add_line(2, &format!("logs,{cell}")).remove(0).content {
+            Ok(LineContent::CsvRow(json)) => serde_json::from_str::<Value>(&json).unwrap()["message"].take(),
+            _ => Value::Null,
+        }
+    }
+
+    #[test]
+    fn removes_only_the_apostrophe_of_a_formula_escape() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..2_000 {
+            let text =
+                String::from_iter((0..4).filter_map(|_| random.choice(['\'', '\'', '=', '-', ' ', 'a'])));
+            let cell = crate::search::csv::format_cell(&text, true, false);
+            assert_eq!(read_cell(r#""_index","message""#, &cell), text);
+        }
+        for text in ["'--force' isn't valid", "'@bob'", "''-1''"] {
+            assert_eq!(read_cell("name,message", text), text);
+        }
+        assert_eq!(read_cell("name,message", "'-1 isn't valid"), "-1 isn't valid");
+    }
 
     #[test]
     fn restores_random_quoted_cells_and_makes_valid_json_of_any_line() {

@@ -13,7 +13,7 @@ use jiff::tz::{Offset, TimeZone};
 use jiff::{SignedDuration, Timestamp};
 
 use super::line_format::{ISO_8601_FORMAT, KLOG_FORMAT, LineFormat, TIME_FORMATS};
-use super::time_suffix::{read_fraction, read_time_suffix};
+use super::time_suffix::{may_start_message, read_fraction, read_time_suffix};
 
 /// The JSON and logfmt keys of a line's time, by priority.
 pub const TIME_FIELDS: [&str; 19] = [
@@ -44,6 +44,10 @@ const LEVEL_NAMES: [&str; 8] = ["trace", "debug", "info", "notice", "warn", "war
 const PLAUSIBLE_EPOCH_SECONDS: Range<i64> = 1_000_000_000..4_102_444_800;
 /// Also nine digits, from 1973 on, for `%s` at a position where a time is expected.
 const EXTENDED_EPOCH_SECONDS: Range<i64> = 100_000_000..PLAUSIBLE_EPOCH_SECONDS.end;
+/// How far a number inside a line can be from the last time at the start of one, and still be a time.
+const MAX_INNER_EPOCH_DISTANCE_SECONDS: i64 = 365 * 86_400;
+/// An ambiguous suffix moves a time by at least 10 hours, so at most one reading is this close to the previous time.
+const MAX_SEQUENCE_GAP: SignedDuration = SignedDuration::from_hours(1);
 const MAX_PREFIX_WORD_COUNT: usize = 3;
 const MAX_TIME_OFFSET_BYTES: usize = 256;
 /// How much earlier than its predecessor a line of a chronological log can be.
@@ -90,6 +94,8 @@ pub struct TimeHistory {
     previous_time: Option<Timestamp>,
     /// The last time that `--time-format` matched at the start of a line. A match elsewhere may be any number.
     previous_leading_time: Option<Timestamp>,
+    /// The bytes of the meridiem and zone after the last time in a built-in format.
+    previous_suffix_length: usize,
     /// With `--year`, the year and month of the last time without a year.
     previous_month: Option<(i16, i8)>,
     /// The same for the last such time that cannot be from an unset clock.
@@ -163,10 +169,12 @@ impl TimeParser {
                 self.history.previous_leading_time.or(self.history.previous_time),
             );
             return offsets.find_map(|offset| {
-                let epoch_range = if offset == 0 && may_be_older {
-                    EXTENDED_EPOCH_SECONDS
-                } else {
-                    PLAUSIBLE_EPOCH_SECONDS
+                let epoch_range = match self.history.previous_leading_time.map(Timestamp::as_second) {
+                    _ if offset == 0 && may_be_older => EXTENDED_EPOCH_SECONDS,
+                    Some(seconds) if offset > 0 => {
+                        seconds - MAX_INNER_EPOCH_DISTANCE_SECONDS..seconds + MAX_INNER_EPOCH_DISTANCE_SECONDS
+                    }
+                    _ => PLAUSIBLE_EPOCH_SECONDS,
                 };
                 let time = self.parse_custom_format(&line[offset..], epoch_range)?;
                 if offset == 0 {
@@ -398,14 +406,31 @@ impl TimeParser {
     fn parse_with_format(&mut self, format: &str, text: &str) -> Option<Timestamp> {
         let (mut fields, length) = BrokenDownTime::parse_prefix(format, text).ok()?;
         let rest = read_fraction(&mut fields, text.get(length..)?)?;
-        // klog's time is followed by a thread id.
-        let abbreviation = if format == KLOG_FORMAT {
-            None
-        } else {
-            read_time_suffix(&mut fields, rest, format == ISO_8601_FORMAT)
-        };
         // `%Y` also reads the ambiguous year of `02/01/26`.
-        let time = fields.year().is_none_or(|year| year >= 1_000).then(|| self.resolve_fields(&fields))??;
+        fields.year().is_none_or(|year| year >= 1_000).then_some(())?;
+        // klog's time is followed by a thread id.
+        let rest = if format == KLOG_FORMAT { "" } else { rest };
+        let (abbreviation, suffix_length) = read_time_suffix(&mut fields, rest, format == ISO_8601_FORMAT);
+        let history = self.history;
+        let time = self.resolve_fields(&fields)?;
+        self.history.previous_suffix_length = suffix_length;
+        let is_in_sequence = |time: Timestamp| {
+            history
+                .previous_time
+                .is_some_and(|previous| previous.duration_since(time).abs() <= MAX_SEQUENCE_GAP)
+        };
+        // A logger's suffix has a fixed length, so more text may start the message, as in `+10 users`.
+        if history.previous_time.is_some()
+            && !is_in_sequence(time)
+            && rest.get(history.previous_suffix_length..suffix_length).is_some_and(may_start_message)
+        {
+            let own_history = std::mem::replace(&mut self.history, history);
+            let end = text.len() - rest.len() + history.previous_suffix_length;
+            match self.parse_with_format(format, &text[..end]) {
+                Some(shorter_time) if is_in_sequence(shorter_time) => return Some(shorter_time),
+                _ => self.history = own_history,
+            }
+        }
         let is_unknown_zone = abbreviation
             .is_some_and(|name| self.arguments.time_zone.to_offset_info(time).abbreviation() != name);
         self.history.unknown_zone_count += u64::from(is_unknown_zone);

@@ -107,6 +107,8 @@ pub struct RecordReader {
     idle_start: Option<Instant>,
     /// The text lines whose time was read in each format.
     pub format_counts: BTreeMap<LineFormat, u64>,
+    /// The last column that `find_cell_time` read.
+    csv_time_column: Option<String>,
     csv_row_count: u64,
     invalid_csv_row_count: u64,
     invalid_json_count: u64,
@@ -217,6 +219,7 @@ impl RecordReader {
             is_last_dated_line_unindented: false,
             idle_start: None,
             format_counts: BTreeMap::new(),
+            csv_time_column: None,
             csv_row_count: 0,
             invalid_csv_row_count: 0,
             invalid_json_count: 0,
@@ -449,18 +452,24 @@ impl RecordReader {
         }
     }
 
-    /// The first cell that has a time, if it is the row's first or its column is named as a time.
+    /// The time in a cell that is the row's first, or whose column is named as a time. A number can be a duration, as in
+    /// `response_time`, so it comes after written times, and counts only in the column of the previous row's time.
     fn find_cell_time(&mut self, cells: &[(String, &str)]) -> Option<Timestamp> {
         let texts: Vec<_> = (cells.iter().enumerate())
             .filter(|(index, (name, value))| is_time_column(name) || *index == 0 && value.starts_with('"'))
-            .map(|(_, (_, value))| decode_value(value))
+            .map(|(_, (name, value))| (name, decode_value(value).trim().to_owned()))
             .collect();
-        texts.iter().find_map(|text| self.parser.parse_value(text.trim())).or_else(|| {
-            // The date and the time of day can be two columns.
-            let mut joined_texts =
-                texts.windows(2).map(|pair| format!("{} {}", pair[0].trim(), pair[1].trim()));
-            joined_texts.find_map(|text| self.parser.parse_value(&text))
-        })
+        let (mut numbers, written_times): (Vec<_>, Vec<_>) =
+            texts.iter().cloned().partition(|(_, text)| text.parse::<f64>().is_ok());
+        numbers.retain(|(name, _)| self.csv_time_column.as_ref().is_none_or(|column| column == *name));
+        numbers.sort_by_key(|(name, _)| name.to_lowercase().ends_with("time"));
+        // The date and the time of day can be two columns.
+        let joined_texts = texts.windows(2).map(|pair| (pair[0].0, format!("{} {}", pair[0].1, pair[1].1)));
+        let mut candidates = written_times.into_iter().chain(joined_texts).chain(numbers);
+        let (name, time) =
+            candidates.find_map(|(name, text)| Some((name, self.parser.parse_value(&text)?)))?;
+        self.csv_time_column = Some(name.clone());
+        Some(time)
     }
 
     fn add_json(&mut self, number: u64, json: String, is_csv_row: bool) -> Result<(), String> {

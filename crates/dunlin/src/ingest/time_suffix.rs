@@ -79,12 +79,13 @@ pub fn read_fraction<'a>(fields: &mut BrokenDownTime, text: &'a str) -> Option<&
     Some(rest)
 }
 
-/// Completes `fields` from the text after the fraction. Returns a zone abbreviation whose offset is unknown.
+/// Completes `fields` from the text after the fraction. Returns a zone abbreviation whose offset is unknown, and the length of the meridiem and the zone.
 pub fn read_time_suffix<'a>(
     fields: &mut BrokenDownTime,
     text: &'a str,
     is_iso_8601: bool,
-) -> Option<&'a str> {
+) -> (Option<&'a str>, usize) {
+    let text_length = text.len();
     // Syslog has neither a year nor a weekday, and a host name follows its time.
     let may_have_host = fields.year().is_none() && fields.weekday().is_none();
     let text = read_meridiem(fields, text, may_have_host, is_iso_8601).unwrap_or(text);
@@ -110,18 +111,29 @@ pub fn read_time_suffix<'a>(
     });
     let rest = zone.as_ref().map_or(text, |(_, rest)| rest);
     if fields.year().is_none() {
-        fields.set_year(read_year(rest)).ok()?;
+        // `read_year` returns only valid years.
+        let _ = fields.set_year(read_year(rest));
     }
     let is_host = may_have_host
         && fields.year().is_none()
         && !rest.starts_with(':')
         && text[..text.len() - rest.len()].trim_start().bytes().all(|byte| byte.is_ascii_alphabetic());
-    match zone.filter(|_| !is_host)?.0 {
+    let Some((zone, _)) = zone.filter(|_| !is_host) else { return (None, text_length - text.len()) };
+    let suffix_length = text_length - rest.len();
+    match zone {
         Zone::Offset(offset) => fields.set_offset(Some(offset)),
         Zone::IanaName(name) => fields.set_iana_time_zone(Some(name.to_owned())),
-        Zone::Abbreviation(name) => return Some(name),
+        Zone::Abbreviation(name) => return (Some(name), suffix_length),
     }
-    None
+    (None, suffix_length)
+}
+
+/// Whether `text`, which `read_time_suffix` has read, can also be the first word of a message.
+pub fn may_start_message(text: &str) -> bool {
+    matches!(
+        text.as_bytes(),
+        [b' ', b'+' | b'-', b'1', _] | [b' ', b'+' | b'-', b'1', _, _, _] | b" AM" | b" PM" | b" am" | b" pm"
+    )
 }
 
 fn read_meridiem<'a>(
@@ -221,9 +233,10 @@ fn read_zone(text: &str) -> Option<(Zone<'_>, &str)> {
             return Some((Zone::IanaName(name), rest));
         }
     }
-    // After `GMT` and a space, only `+0200` and `+10:00` are no quantity.
+    // After `GMT` and a space, an offset has minutes.
     let offset_text = match rest.as_bytes() {
-        [b' ', b'+' | b'-', b'0', _, b'0'..=b'9', _, ..] | [b' ', b'+' | b'-', _, _, b':', _, _, ..]
+        [b' ', b'+' | b'-', b'0' | b'1', _, b'0'..=b'9', _, ..]
+        | [b' ', b'+' | b'-', _, _, b':', _, _, ..]
             if !name.is_empty() =>
         {
             &rest[1..]

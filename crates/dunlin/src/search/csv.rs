@@ -17,9 +17,13 @@ use crate::terminal::escape_text;
 /// Without it, Excel does not read UTF-8.
 pub const BYTE_ORDER_MARK: char = '\u{feff}';
 
+/// Whether a spreadsheet would run `text` as a formula, or `text` looks like an escaped formula.
+pub fn needs_formula_escape(text: &str) -> bool {
+    text.trim_start_matches('\'').trim_start().starts_with(['=', '+', '-', '@'])
+}
+
 pub fn format_cell(text: &str, is_string: bool, is_terminal: bool) -> String {
-    // A spreadsheet would run such a string as a formula.
-    let is_formula = is_string && text.trim_start().starts_with(['=', '+', '-', '@']);
+    let is_formula = is_string && needs_formula_escape(text);
     let cell = [if is_formula { "\"'" } else { "\"" }, &text.replace('"', "\"\""), "\""].concat();
     if is_terminal { escape_text(&cell) } else { cell }
 }

@@ -1,7 +1,7 @@
 //! `dunlin search`, and the query and output that `dunlin tail` shares with it.
 
 mod context;
-mod csv;
+pub mod csv;
 mod hints;
 mod output;
 mod patterns;

@@ -524,6 +524,42 @@ async fn reads_csv_time_from_two_columns_or_in_kibana_format() {
 }
 
 #[tokio::test]
+async fn csv_duration_is_no_time() {
+    for time in ["2026-01-02 03:04:05", "1767323045"] {
+        let text = format!("path,response_time,created_at\n/a,1500000000,{time}\n/b,1600000000,");
+        let expected = json!(["2026-01-02T03:04:05Z", "2026-01-02T03:04:05.000000001Z"]);
+        assert_eq!(read_field(&text, &[], "@timestamp").await, expected, "{time}");
+    }
+}
+
+#[tokio::test]
+async fn previous_line_decides_an_ambiguous_suffix() {
+    for (previous_suffix, suffix, expected) in [
+        ("started", "+10 users", "11"),
+        ("started", "-1200 rows", "11"),
+        ("UTC started", "UTC +1000 rows", "11"),
+        ("started", "PM: suspend entry", "11"),
+        ("AM: started", "PM: stopped", "23"),
+        ("+00:00 started", "+10:00 stopped", "01"),
+        ("UTC started", "+1000 stopped", "01"),
+        ("+10 LOG", "+10 users", "01"),
+        ("UTC +1000 started", "UTC +1000 stopped", "01"),
+    ] {
+        let text = format!("2026-01-02 11:00:00 {previous_suffix}\n2026-01-02 11:00:01 {suffix}");
+        let actual = read_field(&text, &[], "@timestamp").await;
+        assert_eq!(actual[1], format!("2026-01-02T{expected}:00:01Z"), "{text}");
+    }
+}
+
+#[tokio::test]
+async fn byte_count_after_leading_epoch_time_is_no_time() {
+    let text = "1767323045 started\nallocated 1073741824 bytes\nlimit 2147483648\nworker 1767323046 started";
+    let expected =
+        ["05", "05.000000001", "05.000000002", "06"].map(|time| format!("2026-01-02T03:04:{time}Z"));
+    assert_eq!(read_field(text, &["--time-format=%s"], "@timestamp").await, json!(expected));
+}
+
+#[tokio::test]
 async fn named_format_reads_only_its_own_lines() {
     let samples = [
         (LineFormat::Iso8601, "2026-01-02 03:04:05 a"),
