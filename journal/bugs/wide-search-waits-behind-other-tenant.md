@@ -2,6 +2,6 @@
 
 - **Found by** an independent model's test of limits.
 - **Cause.** Every check of an index set took one lock and one build budget on the owner's node.
-- **Fix.** Only a check of over 128 pending indexes takes them ([wide-searches.md](../wide-searches.md)). Two tenants with such checks still share the queue.
+- **Fix.** Only a check of over 128 pending indexes takes them ([wide-searches.md](../wide-searches.md)). Each tenant now has its own lock and budget, so only the pool's shares bound the builds of many tenants together.
 - **Gain.** The other tenant's slowest search fell from 16.3 to 0.76 s. With 400 indexes instead of 64 it took 0.22 s.
-- **Test.** `tests/reproductions/wide_search_waits_behind_other_tenant.py`.
+- **Tests.** `tests/reproductions/wide_search_waits_behind_other_tenant.py`, and `large_set_check_does_not_wait_for_that_of_another_tenant`, in which a check of 140 indexes fell from 1.7 s to under 0.2 s of simulated time.

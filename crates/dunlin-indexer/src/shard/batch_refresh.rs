@@ -75,8 +75,16 @@ impl Shard {
             .map(<[_]>::to_vec)
             .collect();
         let refresh_batch = |mut uuids: Vec<IndexUuid>| async move {
-            if uuids.len() > 1 {
+            if uuids.len() > 1 && urgency == Urgency::Background {
                 uuids = self.refresh_together(uuids, urgency, tenant).await?;
+            } else if uuids.len() > 1 {
+                let shard = self.clone();
+                let create_job = |uuids| async move { shard.refresh_together(uuids, urgency, tenant).await };
+                let (omitted, shared) =
+                    self.batch_builds.run_job(&self.node.environment, uuids, create_job).await?;
+                uuids = [omitted, shared].concat();
+                let views = self.views.lock();
+                uuids.retain(|uuid| views.needs_refresh(*uuid));
             }
             self.refresh_each(uuids, urgency).await
         };

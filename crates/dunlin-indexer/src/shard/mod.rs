@@ -24,6 +24,7 @@ mod refresh;
 mod release;
 mod segment_reads;
 pub(crate) mod set_view;
+mod shared_jobs;
 mod stale_view;
 mod streaming_merge;
 mod upload;
@@ -84,7 +85,8 @@ pub(crate) struct Shard {
     pub acknowledgement_time: MonotonicTime,
     next_segment_number: AtomicU64,
     refreshes: RefreshSignals,
-    set_locks: set_view::SetLocks,
+    key_jobs: shared_jobs::SharedJobs,
+    batch_builds: shared_jobs::SharedJobs,
     commits: CommitState,
     merges: MergeState,
     release: ReleaseState,
@@ -149,7 +151,8 @@ impl Shard {
             acknowledgement_time: serving_time,
             next_segment_number: AtomicU64::new(first_segment_number),
             refreshes: RefreshSignals::default(),
-            set_locks: Default::default(),
+            key_jobs: Default::default(),
+            batch_builds: Default::default(),
             commits: CommitState::new(swap_time),
             merges: MergeState::default(),
             release: ReleaseState::default(),

@@ -10,11 +10,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use dunlin_core::{CpuPriority, IndexUuid, MonotonicTime, Result, SequenceNumber};
+use dunlin_core::{CpuPriority, HashMap, IndexUuid, MonotonicTime, Result, SequenceNumber};
 use dunlin_protocol::{SetViewRequest, ShardSetRequest, ShardSetView};
 use dunlin_schema::{FirstValues, Mapping};
 use dunlin_segment::{inspect_first_values, remove_repeated_hashes};
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
 
 use super::Shard;
 use super::batch_refresh::MAX_UNBATCHED_INDEX_COUNT;
@@ -27,7 +29,7 @@ use crate::state::views::sets::{KeyUpdate, PendingWork};
 const BATCH_INDEX_COUNT: usize = 128;
 /// A check computes the keys of up to this much itself, in about 0.1 ms, instead of queueing for the pool.
 const MAX_INLINE_KEY_BYTES: usize = 64 << 10;
-/// Each such segment costs about 100 µs to build, commit and merge, so set checks add at most 40% of a core's work.
+/// Each such segment costs about 100 µs to build, commit and merge, so a tenant's set checks add at most 40% of a core's work.
 const BUILD_INTERVAL_PER_CORE: Duration = Duration::from_micros(250);
 const BUILD_BURST: Duration = Duration::from_secs(4);
 /// After this many refreshes that advances have overtaken, the next advances build the indexes first.
@@ -35,19 +37,25 @@ const MAX_OVERTAKEN_COUNT: u32 = 3;
 /// A check that has held the lock for this long, as when a refresh waits for the store, lets the next one have it.
 const MAX_LOCK_DURATION: Duration = Duration::from_millis(1_500);
 
-/// Keeps the concurrent checks of one shard from repeating each other's pool jobs.
-#[derive(Default)]
-pub(super) struct SetLocks {
-    keys: tokio::sync::Mutex<()>,
-    builds: tokio::sync::Mutex<()>,
-}
-
-/// Lets a node work for one set check of over `BATCH_INDEX_COUNT` pending indexes at a time. A view needs all its keys and builds done between two advances,
-/// which concurrent checks would make each other miss.
+/// Lets a node work for one set check of over `BATCH_INDEX_COUNT` pending indexes at a time for each tenant. A view needs
+/// all its keys and builds done between two advances, which concurrent checks would make each other miss.
 #[derive(Default)]
 pub(crate) struct SetBuildPacer {
-    /// The time at which the builds so far have used up their budget.
-    budget_time: tokio::sync::Mutex<MonotonicTime>,
+    /// For each tenant, the time at which its builds so far have used up their budget.
+    budget_times: Mutex<HashMap<u64, Arc<tokio::sync::Mutex<MonotonicTime>>>>,
+}
+
+impl SetBuildPacer {
+    async fn lock_budget(&self, tenant: u64, now: MonotonicTime) -> OwnedMutexGuard<MonotonicTime> {
+        let budget_time = {
+            let mut times = self.budget_times.lock();
+            times.retain(|_, time| {
+                Arc::strong_count(time) > 1 || time.try_lock().is_ok_and(|time| *time > now)
+            });
+            times.entry(tenant).or_default().clone()
+        };
+        budget_time.lock_owned().await
+    }
 }
 
 /// The visible buffered rows of one index above the sequence number of its known keys.
@@ -125,7 +133,7 @@ impl Shard {
         if pending_count <= BATCH_INDEX_COUNT {
             return view.await;
         }
-        let mut budget_time = self.node.set_builds.budget_time.lock().await;
+        let mut budget_time = self.node.set_builds.lock_budget(request.tenant, self.node.get_time()).await;
         environment.sleep_until(*budget_time - BUILD_BURST).await;
         let result = environment.run_with_timeout(MAX_LOCK_DURATION, &mut view).await;
         let cost = BUILD_INTERVAL_PER_CORE * built_count.load(Ordering::Relaxed)
@@ -155,9 +163,7 @@ impl Shard {
         check: &ShardSetRequest,
         built_count: &AtomicU32,
     ) -> Result<ShardSetView> {
-        let (environment, locks) = (&self.node.environment, &self.set_locks);
-        // After a wait for a lock, the work is listed again. The timeout covers a holder that waits for the store.
-        let (mut refresh_count, mut key_guard, mut build_guard) = (0, None, None);
+        let mut refresh_count = 0;
         loop {
             let PendingWork { unknown_indexes, stale_indexes } = match self.try_set_view(request, check)? {
                 Ok(view) => return Ok(view),
@@ -166,19 +172,9 @@ impl Shard {
             if !unknown_indexes.is_empty() {
                 if self.compute_keys_inline(&unknown_indexes)? {
                     tokio::task::yield_now().await;
-                } else if key_guard.is_none() {
-                    key_guard =
-                        Some(environment.run_with_timeout(MAX_LOCK_DURATION, locks.keys.lock()).await);
                 } else {
                     self.compute_buffer_keys(&unknown_indexes, request.tenant).await?;
                 }
-                continue;
-            }
-            key_guard = None;
-            let is_batched = stale_indexes.len() > MAX_UNBATCHED_INDEX_COUNT;
-            if is_batched && build_guard.is_none() {
-                build_guard =
-                    Some(environment.run_with_timeout(MAX_LOCK_DURATION, locks.builds.lock()).await);
                 continue;
             }
             refresh_count += 1;
@@ -187,7 +183,7 @@ impl Shard {
             }
             built_count.fetch_add(stale_indexes.len() as u32, Ordering::Relaxed);
             self.seed_for_view(&stale_indexes).await?;
-            match is_batched {
+            match stale_indexes.len() > MAX_UNBATCHED_INDEX_COUNT {
                 true => {
                     self.refresh_in_batches(stale_indexes, Urgency::Advance, Some(request.tenant)).await?
                 }
@@ -207,14 +203,20 @@ impl Shard {
         Ok(true)
     }
 
-    async fn compute_buffer_keys(&self, uuids: &[IndexUuid], tenant: u64) -> Result<()> {
-        let compute_batch = |uuids: Vec<IndexUuid>| async move {
-            let jobs = self.create_key_jobs(&uuids);
+    async fn compute_buffer_keys(self: &Arc<Self>, uuids: &[IndexUuid], tenant: u64) -> Result<()> {
+        let create_job = |uuids: Vec<IndexUuid>| {
+            let (shard, jobs) = (self.clone(), self.create_key_jobs(&uuids));
             let compute_all = move || jobs.into_iter().map(KeyJob::compute_keys).collect::<Result<Vec<_>>>();
-            let updates =
-                self.node.environment.run_tenant_job(CpuPriority::Foreground, tenant, compute_all).await??;
-            self.views.lock().add_buffer_keys(updates, self.node.get_time());
-            Ok(())
+            async move {
+                let environment = &shard.node.environment;
+                let updates =
+                    environment.run_tenant_job(CpuPriority::Foreground, tenant, compute_all).await??;
+                shard.views.lock().add_buffer_keys(updates, shard.node.get_time());
+                Ok(())
+            }
+        };
+        let compute_batch = |uuids: Vec<IndexUuid>| async move {
+            self.key_jobs.run_job(&self.node.environment, uuids, create_job).await.map(drop)
         };
         let batches: Vec<_> = uuids.chunks(BATCH_INDEX_COUNT).map(<[_]>::to_vec).collect();
         stream::iter(batches)

@@ -7,6 +7,7 @@ use std::time::Duration;
 use dunlin_core::{ErrorKind, SequenceNumber, ShardId};
 use dunlin_indexer::IndexerConfig;
 use dunlin_protocol::*;
+use futures::future::join_all;
 
 use crate::harness::*;
 
@@ -119,7 +120,7 @@ async fn committed_view_outlives_its_owner() {
         cluster.write_documents(&index, &create_lines(number..number + 1)).await;
         cluster.get_view(&create_view_request(&index, ViewRequirement::Committed)).await
     };
-    let views = futures::future::join_all((0..100).map(take_view)).await;
+    let views = join_all((0..100).map(take_view)).await;
     cluster.kill_node(0);
     for view in &views {
         let documents = cluster.read_documents(&index, get_full_list(view)).await.unwrap();
@@ -230,7 +231,7 @@ async fn view_and_small_set_check_overtake_a_queued_batch_of_builds() {
     let config = IndexerConfig { commit_interval: Duration::from_secs(600), ..IndexerConfig::default() };
     let (cluster, lines) = (Cluster::start(22, 1, config).await, create_lines(0..3));
     let indexes = Vec::from_iter((1..=140).map(|number| create_index(number, 1)));
-    futures::future::join_all(indexes.iter().map(|index| cluster.write_documents(index, &lines))).await;
+    join_all(indexes.iter().map(|index| cluster.write_documents(index, &lines))).await;
     cluster.sleep_seconds(1.5).await;
     let count_set_rows = async |indexes, condition| {
         let mut response = cluster.call_node(0, &create_set_request(indexes, condition)).await.unwrap();
@@ -249,13 +250,60 @@ async fn view_and_small_set_check_overtake_a_queued_batch_of_builds() {
     let (row_counts, ()) = futures::join!(count_set_rows(&indexes, KeyCondition::accept_all()), check_views);
     assert_eq!(row_counts, [3; 140]);
     // A look-up computes the keys of new rows itself, and builds no segment of them.
-    futures::future::join_all(indexes[..4].iter().map(|index| cluster.write_documents(index, &lines))).await;
+    join_all(indexes[..4].iter().map(|index| cluster.write_documents(index, &lines))).await;
     cluster.sleep_seconds(1.5).await;
     let (start_time, condition) = (cluster.get_time(), KeyCondition::require_all([KeyTest::Key(1)]));
     assert_eq!(
         (count_set_rows(&indexes[1..4], condition).await, cluster.get_time()),
         (vec![3; 3], start_time)
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn set_checks_recover_after_a_stall_of_the_pool() {
+    for condition in [KeyCondition::require_all([KeyTest::Key(1)]), KeyCondition::accept_all()] {
+        let (cluster, lines) = (Cluster::start(24, 1, IndexerConfig::default()).await, create_lines(0..1));
+        let indexes = Vec::from_iter((1..=40).map(|number| create_index(number, 1)));
+        let write_all = || join_all(indexes.iter().map(|index| cluster.write_documents(index, &lines)));
+        write_all().await;
+        let request = SetViewRequest { tenant: QUEUED_TENANT, ..create_set_request(&indexes, condition) };
+        let write_periodically = async {
+            for number in 0..50 {
+                if number == 5 {
+                    cluster.get_node(0).host.extend_job_queue(Duration::from_secs(4));
+                }
+                futures::join!(write_all(), cluster.sleep_seconds(0.5));
+            }
+        };
+        let time_check = async |number: u32| {
+            cluster.sleep_seconds(f64::from(number) / 30.0).await;
+            let start_time = cluster.get_time();
+            let _ = cluster.call_node(0, &request).await;
+            cluster.get_time() - start_time
+        };
+        let ((), durations) = futures::join!(write_periodically, join_all((0..600).map(time_check)));
+        let max_duration = durations[240..].iter().max().unwrap();
+        assert!(*max_duration < Duration::from_millis(500), "after the stall, a check took {max_duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_set_check_does_not_wait_for_that_of_another_tenant() {
+    let config = IndexerConfig { commit_interval: Duration::from_secs(600), ..IndexerConfig::default() };
+    let (cluster, lines) = (Cluster::start(25, 1, config).await, create_lines(0..1));
+    let indexes = Vec::from_iter((1..=280).map(|number| create_index(number, 1)));
+    join_all(indexes.iter().map(|index| cluster.write_documents(index, &lines))).await;
+    cluster.sleep_seconds(1.5).await;
+    let time_check = async |indexes, tenant, delay_seconds| {
+        cluster.sleep_seconds(delay_seconds).await;
+        let request = SetViewRequest { tenant, ..create_set_request(indexes, KeyCondition::accept_all()) };
+        let start_time = cluster.get_time();
+        cluster.call_node(0, &request).await.unwrap().views.remove(0).unwrap();
+        cluster.get_time() - start_time
+    };
+    let (_, duration) =
+        futures::join!(time_check(&indexes[..140], 900, 0.0), time_check(&indexes[140..], 1, 0.1));
+    assert!(duration < Duration::from_millis(200), "{duration:?}");
 }
 
 #[tokio::test(start_paused = true)]

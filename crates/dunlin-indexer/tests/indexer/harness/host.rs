@@ -15,7 +15,13 @@ struct HostState {
     is_killed: bool,
     paused_tasks: Vec<Waker>,
     wall_offset: i64,
+    /// When the last queued job of `QUEUED_TENANT` ends.
+    queue_end_time: MonotonicTime,
 }
+
+/// Its jobs run one after another, each for `QUEUED_JOB_DURATION`.
+pub const QUEUED_TENANT: u64 = u64::MAX;
+const QUEUED_JOB_DURATION: Duration = Duration::from_millis(40);
 
 #[derive(Clone)]
 pub struct TestHost {
@@ -41,6 +47,13 @@ impl TestHost {
     pub fn kill_tasks(&self) {
         self.state.lock().is_killed = true;
         self.set_paused(false);
+    }
+
+    /// Occupies the thread of `QUEUED_TENANT` for `duration` more. Returns the time at which it is free.
+    pub fn extend_job_queue(&self, duration: Duration) -> MonotonicTime {
+        let mut state = self.state.lock();
+        state.queue_end_time = state.queue_end_time.max(self.get_monotonic_time()) + duration;
+        state.queue_end_time
     }
 
     pub fn set_wall_offset(&self, seconds: i64) {
@@ -90,7 +103,10 @@ impl Host for TestHost {
 
     /// A job takes as many milliseconds more as its tenant's number.
     fn submit_tenant_job(&self, _: CpuPriority, tenant: u64, job: Box<dyn FnOnce() + Send>) {
-        let delay = self.sleep(Duration::from_millis(self.generate_random_u64() % 20 + tenant));
+        let delay = self.sleep(match tenant {
+            QUEUED_TENANT => self.extend_job_queue(QUEUED_JOB_DURATION) - self.get_monotonic_time(),
+            _ => Duration::from_millis(self.generate_random_u64() % 20 + tenant),
+        });
         self.spawn_task(delay.map(|()| job()).boxed());
     }
 

@@ -16,7 +16,7 @@ use dunlin_core::{Environment, MonotonicTime, NodeId, Result, ShardId};
 use dunlin_indexer::{Indexer, IndexerConfig, StoreReport, verify_store};
 use dunlin_protocol::{Rpc, ShardStatusRequest};
 use dunlin_store::{LatencyProfile, MemoryBackend, Store};
-pub use host::TestHost;
+pub use host::{QUEUED_TENANT, TestHost};
 use parking_lot::Mutex;
 
 pub const SHARD_COUNT: u16 = 3;
