@@ -3,8 +3,6 @@
 Trigger: `doc` lacks `owner`, which the condition reads. `--control` repeats the stored `owner` in `doc`.
 """
 
-# Expected failure: always
-
 from collections.abc import Iterator
 from typing import Any
 

@@ -40,7 +40,12 @@ pub(crate) struct Document<'a> {
     pub uncopied_fields: Vec<&'a str>,
     /// The names of the fields that a processor has read from a key with periods.
     pub dotted_sources: Vec<String>,
-    pub is_source_changed: bool,
+    /// The last keys of the fields that were set under an assumed condition.
+    pub assumed_keys: Vec<&'a str>,
+    /// A processor has succeeded only because the document is partial, and no handler has been checked for that.
+    pub has_skipped_failure: bool,
+    /// By `Root`.
+    pub changed_roots: [bool; 3],
     pub added_bytes: usize,
 }
 
@@ -81,6 +86,14 @@ pub(crate) fn create_unknown_field_error(name: &str) -> Error {
     format_error!(
         Validation,
         "the result depends on the field [{name:.255}], so [doc] of an update must have it"
+    )
+}
+
+/// No handler catches it either.
+pub(crate) fn create_assumption_error() -> Error {
+    format_error!(
+        Validation,
+        "the result depends on a condition or a failure that a missing field decides, so [doc] of an update must have that field"
     )
 }
 
@@ -217,6 +230,14 @@ impl<'a> Document<'a> {
         }
     }
 
+    /// Leaves no spelling of the field with its earlier value, which `value` may be meant to hide.
+    pub fn overwrite_value(&mut self, path: Path<'a>, value: Value<'a>) -> Result<()> {
+        match self.is_dotted_source(path)? && self.list_locations(path)?.len() == 1 {
+            true => self.set_value(path, value),
+            false => self.set_spellings(path, value),
+        }
+    }
+
     /// As [`Self::set_value`], and also overwrites the other spellings, whose values a `set` may be meant to hide.
     pub fn set_spellings(&mut self, path: Path<'a>, value: Value<'a>) -> Result<()> {
         let locations = self.list_locations(path)?;
@@ -228,7 +249,9 @@ impl<'a> Document<'a> {
             }
             let target = self.roots[path.root as usize].get_descendant(location);
             let is_changed = target.is_some_and(|target| Insertion::Replace.apply_to(target, value.clone()));
-            self.is_source_changed |= is_changed && path.root == Root::Source;
+            if is_changed {
+                self.record_change(path);
+            }
         }
         if !locations.is_empty() && (path.spelling.is_some() || self.has_scalar_parent(path, 0)?) {
             return Ok(());
@@ -259,8 +282,27 @@ impl<'a> Document<'a> {
             })?;
         }
         let is_changed = if is_new { Insertion::Replace } else { insertion }.apply_to(target, value);
-        self.is_source_changed |= (is_new || is_changed) && path.root == Root::Source;
+        if is_new || is_changed {
+            self.record_change(path);
+        }
         Ok(())
+    }
+
+    fn record_change(&mut self, path: Path<'a>) {
+        self.changed_roots[path.root as usize] = true;
+        if self.is_condition_assumed && path.root == Root::Source && !self.has_assumed_value(path) {
+            self.assumed_keys.extend(path.keys.rsplit('.').next());
+        }
+    }
+
+    pub fn has_assumed_value(&self, path: Path) -> bool {
+        path.keys.rsplit('.').next().is_some_and(|key| self.assumed_keys.contains(&key))
+    }
+
+    /// Returns `error`, unless the document is partial: the stored one may have the field that this one lacks.
+    pub fn fail_if_whole(&mut self, error: impl FnOnce() -> Error) -> Result<()> {
+        self.has_skipped_failure |= self.is_partial;
+        if self.is_partial { Ok(()) } else { Err(error()) }
     }
 
     /// Removes every spelling, unless `path` selects one.
@@ -270,7 +312,7 @@ impl<'a> Document<'a> {
         let mut values =
             Vec::from_iter(locations.iter().rev().filter_map(|location| root.remove_descendant(location)));
         if let Some(value) = values.pop() {
-            self.is_source_changed |= path.root == Root::Source;
+            self.changed_roots[path.root as usize] = true;
             return Ok(Some(value));
         }
         match path.keys.rsplit_once('.') {
@@ -290,7 +332,7 @@ impl<'a> Document<'a> {
         self.budget.charge_steps(parent.count_children())?;
         let value =
             find_child_index(parent, key, self.budget)?.and_then(|index| parent.remove_descendant(&[index]));
-        self.is_source_changed |= root == Root::Source && value.is_some();
+        self.changed_roots[root as usize] |= value.is_some();
         Ok(value)
     }
 

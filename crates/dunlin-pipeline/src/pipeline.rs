@@ -28,6 +28,8 @@ pub(crate) struct Processor {
     pub description: Option<String>,
     pub condition: Option<Condition>,
     pub ignores_failure: bool,
+    /// See `Transform::redacts_in_place`.
+    pub redacts_in_place: bool,
     pub on_failure: Vec<Processor>,
     pub operation: Operation,
 }
@@ -122,6 +124,7 @@ fn read_processor(node: Node, compiler: &mut Compiler) -> Result<Processor> {
             condition: options.take_value("if", |node| Condition::read(node, compiler))?,
             ignores_failure: options.take_flag("ignore_failure")?,
             on_failure: take_on_failure(options, compiler)?,
+            redacts_in_place: matches!(&operation, Operation::Transform(transform) if transform.redacts_in_place()),
             operation,
         })
     })

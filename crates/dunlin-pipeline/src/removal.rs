@@ -16,6 +16,8 @@ pub(crate) struct Removals {
     /// By `remove`, `gsub`, `drop` and `foreach`, which need no result of another processor.
     filtered: AffectedFields,
     overwritten: AffectedFields,
+    /// The last keys of the fields whose text becomes an object, so that a removal below them affects it.
+    expanded_keys: Vec<String>,
     /// Each with whether it may be missing.
     called_pipelines: Vec<(String, bool)>,
     /// The strings of a line may then hold further keys.
@@ -27,6 +29,8 @@ struct AffectedFields {
     has_any_field: bool,
     /// For each field, the keys that a line must have to be affected.
     keys: Vec<Vec<String>>,
+    /// Those above any of the fields.
+    parent_keys: HashSet<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +45,7 @@ impl AffectedFields {
         match name.map(Path::parse) {
             Some(path) if path.root == Root::Ingest || (path.root, path.keys) == (Root::Metadata, "_id") => {}
             Some(path) if path.root == Root::Source => {
+                self.parent_keys.extend(path.keys.rsplit('.').skip(1).map(str::to_owned));
                 // Below the root, a number may select an array's element.
                 let keys = path.list_keys().filter(|key| key.parse::<usize>().is_err());
                 self.keys.extend(keys.last().or(path.list_keys().next()).map(|key| vec![key.to_owned()]));
@@ -82,6 +87,10 @@ impl Removals {
         }
     }
 
+    pub fn record_expansion(&mut self, name: Option<&str>) {
+        self.expanded_keys.extend(name.and_then(|name| name.rsplit('.').next()).map(str::to_owned));
+    }
+
     pub fn record_call(&mut self, name: Option<&str>, may_be_missing: bool) {
         self.overwritten.has_any_field |= name.is_none();
         self.called_pipelines.extend(name.map(|name| (name.to_owned(), may_be_missing)));
@@ -96,7 +105,9 @@ impl Removals {
         {
             own.has_any_field |= added.has_any_field;
             own.keys.extend(added.keys);
+            own.parent_keys.extend(added.parent_keys);
         }
+        self.expanded_keys.extend(other.expanded_keys);
         self.called_pipelines.extend(other.called_pipelines);
         self.parses_json |= other.parses_json;
     }
@@ -127,7 +138,18 @@ impl PipelineSet {
             all_removals.push(removals);
         }
         let line = LineKeys::new(source, all_removals.iter().any(|removals| removals.parses_json));
-        Ok(all_removals.iter().map(|removals| removals.classify_line(&line)).max().unwrap_or(Removal::None))
+        let is_removed_below = |key: &String| {
+            let mut fields =
+                all_removals.iter().flat_map(|removals| [&removals.filtered, &removals.overwritten]);
+            fields.any(|fields| fields.parent_keys.contains(key)) && line.may_have_key(key)
+        };
+        let is_expansion_affected =
+            all_removals.iter().flat_map(|removals| &removals.expanded_keys).any(is_removed_below);
+        let least_removal = if is_expansion_affected { Removal::Filter } else { Removal::None };
+        Ok(all_removals
+            .iter()
+            .map(|removals| removals.classify_line(&line))
+            .fold(least_removal, Removal::max))
     }
 }
 

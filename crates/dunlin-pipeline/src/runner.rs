@@ -5,7 +5,9 @@ use dunlin_core::{Error, ErrorKind, Result, Timestamp, convert_to_nanoseconds, f
 use dunlin_json::JsonWriter;
 use dunlin_pattern::{Captures, WorkBudget};
 
-use crate::document::{Document, Metadata, check_length, create_field_error, create_unknown_field_error};
+use crate::document::{
+    Document, Metadata, check_length, create_assumption_error, create_field_error, create_unknown_field_error,
+};
 use crate::path::{Path, Root};
 use crate::pipeline::{Operation, Pipeline, PipelineSet, Processor};
 use crate::processors::SourceField;
@@ -93,6 +95,8 @@ struct Execution<'a> {
     /// The pipelines that `pipeline` processors have entered.
     active_names: Vec<&'a str>,
     depth: usize,
+    /// The running processors are handlers of a failure that may not have happened.
+    is_failure_assumed: bool,
     trace: Option<&'a mut Vec<TraceEntry>>,
 }
 
@@ -133,7 +137,7 @@ impl<'a> PipelineRunner<'a> {
         output: &mut Vec<u8>,
     ) -> Result<RunOutcome> {
         let outcome = self.execute(pipeline, (source, kind), metadata, None, |document| {
-            if !document.is_source_changed {
+            if !document.changed_roots[Root::Source as usize] {
                 return Ok(RunOutcome::Unchanged);
             }
             let start = output.len();
@@ -195,7 +199,9 @@ impl<'a> PipelineRunner<'a> {
                 _ => Vec::new(),
             },
             dotted_sources: Vec::new(),
-            is_source_changed: false,
+            assumed_keys: Vec::new(),
+            has_skipped_failure: false,
+            changed_roots: [false; 3],
             added_bytes: 0,
         };
         let mut execution = Execution {
@@ -204,6 +210,7 @@ impl<'a> PipelineRunner<'a> {
             pipelines: self.pipelines,
             active_names: Vec::new(),
             depth: 0,
+            is_failure_assumed: false,
             trace,
         };
         let result = match execution.run_pipeline(pipeline) {
@@ -243,8 +250,11 @@ pub(crate) fn is_catchable(error: &Error) -> bool {
 
 impl<'a> Execution<'a> {
     fn run_pipeline(&mut self, pipeline: &'a Pipeline) -> Result<(), Interruption<'a>> {
+        let has_earlier_failure = std::mem::take(&mut self.document.has_skipped_failure);
         let result = self.run_processors(&pipeline.processors);
-        self.handle_failure(result, &pipeline.on_failure)
+        let result = self.handle_failure(result, &pipeline.on_failure);
+        self.document.has_skipped_failure |= has_earlier_failure;
+        result
     }
 
     fn run_processors(&mut self, processors: &'a [Processor]) -> Result<(), Interruption<'a>> {
@@ -288,7 +298,10 @@ impl<'a> Execution<'a> {
     }
 
     fn run_with_handlers(&mut self, processor: &'a Processor) -> Result<(), Interruption<'a>> {
-        match self.run_processor(processor) {
+        let has_earlier_failure = std::mem::take(&mut self.document.has_skipped_failure);
+        let result = self.run_processor(processor);
+        self.document.has_skipped_failure &= !processor.ignores_failure;
+        let result = match result {
             Err(Interruption::Failure(error, origin)) => {
                 let is_ignored = processor.ignores_failure && is_catchable(&error);
                 if origin.is_none() {
@@ -298,14 +311,14 @@ impl<'a> Execution<'a> {
                 }
                 match is_ignored {
                     true => Ok(self.document.budget.charge_steps(STEPS_PER_FAILURE)?),
-                    false => self.handle_failure(
-                        Err(Interruption::Failure(error, origin.or(Some(processor)))),
-                        &processor.on_failure,
-                    ),
+                    false => Err(Interruption::Failure(error, origin.or(Some(processor)))),
                 }
             }
             result => result,
-        }
+        };
+        let result = self.handle_failure(result, &processor.on_failure);
+        self.document.has_skipped_failure |= has_earlier_failure;
+        result
     }
 
     fn handle_failure(
@@ -326,8 +339,24 @@ impl<'a> Execution<'a> {
                 let fields = fields.map(|(name, text)| (name, text.map_or(Value::Null, Value::String)));
                 self.run_with_fields(handlers, fields)?.0
             }
+            Ok(()) if self.document.has_skipped_failure && !handlers.is_empty() => {
+                self.check_handlers(handlers)
+            }
             result => result,
         }
+    }
+
+    /// Fails if `handlers` would change the source of a partial document, for which they may or may not have to run.
+    fn check_handlers(&mut self, handlers: &'a [Processor]) -> Result<(), Interruption<'a>> {
+        let metadata = self.document.roots[Root::Metadata as usize].clone();
+        let is_failure_assumed = std::mem::replace(&mut self.is_failure_assumed, true);
+        let is_condition_assumed = std::mem::replace(&mut self.document.is_condition_assumed, true);
+        self.document.has_skipped_failure = false;
+        let result = self.run_processors(handlers);
+        (self.is_failure_assumed, self.document.is_condition_assumed) =
+            (is_failure_assumed, is_condition_assumed);
+        self.document.roots[Root::Metadata as usize] = metadata;
+        result
     }
 
     /// Sets `fields` while `processors` run, and returns their final values, after a failure too.
@@ -348,22 +377,33 @@ impl<'a> Execution<'a> {
         Ok((result, fields.map(|(_, value)| value)))
     }
 
+    /// Under an assumed condition only a redaction may. A handler's would silently drop a valid value of an update.
+    fn may_change_document(&self, processor: &Processor) -> bool {
+        !self.document.is_condition_assumed
+            || !self.is_failure_assumed
+                && (processor.type_name == "remove"
+                    || self.kind == DocumentKind::Partial && processor.redacts_in_place)
+    }
+
     fn run_processor(&mut self, processor: &'a Processor) -> Result<(), Interruption<'a>> {
+        let may_change = self.may_change_document(processor);
         let document = &mut self.document;
         match &processor.operation {
-            // A change that the pipeline might not have made could hide text from a later redaction.
-            Operation::Transform(transform)
-                if self.kind == DocumentKind::Failed
-                    && document.is_condition_assumed
-                    && processor.type_name != "remove" =>
-            {
-                let is_source_changed = std::mem::take(&mut document.is_source_changed);
-                if transform.transform_document(document).is_err() || document.is_source_changed {
-                    return Err(
-                        format_error!(Validation, "its condition reads a field that the line lacks").into()
-                    );
+            // An addition hides no text.
+            Operation::Transform(_) if self.is_failure_assumed && processor.type_name == "append" => {}
+            // A change that the pipeline might not have made could overwrite a stored field, or hide text from a redaction.
+            Operation::Transform(transform) if !may_change => {
+                let changed_roots = std::mem::take(&mut document.changed_roots);
+                let result = transform.transform_document(document);
+                let [is_source_changed, _, is_element_changed] =
+                    std::mem::replace(&mut document.changed_roots, changed_roots);
+                if result.is_err() || is_source_changed || is_element_changed {
+                    return Err(result
+                        .err()
+                        .filter(|error| !is_catchable(error))
+                        .unwrap_or_else(create_assumption_error)
+                        .into());
                 }
-                document.is_source_changed = is_source_changed;
             }
             Operation::Transform(transform) => match transform.transform_document(document) {
                 Err(error)

@@ -25,6 +25,8 @@ fn run_update(processors: &Value, source: &Value) -> Result<Value> {
 #[test]
 fn update_is_refused_if_its_result_depends_on_a_missing_field() {
     let remove = json!({"remove": {"field": "message"}});
+    let redact = json!({"gsub": {"field": "message", "pattern": "secret", "replacement": "-"}});
+    let is_legacy = "ctx.kind == 'legacy'";
     let remove_named_field = json!({"remove": {"field": "{{{_ingest._value}}}"}});
     for processors in [
         json!([{"pipeline": {"name": "redact-{{{service}}}", "ignore_missing_pipeline": true, "ignore_failure": true}}]),
@@ -35,6 +37,14 @@ fn update_is_refused_if_its_result_depends_on_a_missing_field() {
         json!([{"set": {"field": "text", "copy_from": "message", "override": false}}, remove]),
         json!([{"append": {"field": "message", "value": "public", "if": "ctx.audience == 'public'"}}]),
         json!([{"append": {"field": "history", "value": "{{{message}}}"}}, remove]),
+        json!([{"rename": {"field": "message", "target_field": "raw", "if": is_legacy}}, redact]),
+        json!([{"grok": {"field": "message", "patterns": ["%{WORD:owner}"], "if": "ctx.owner == null"}}]),
+        json!([{"uppercase": {"field": "message", "if": is_legacy}}, redact]),
+        json!([{"gsub": {"field": "message", "pattern": "e", "replacement": "E", "if": is_legacy}}, redact]),
+        json!([{"gsub": {"field": "message", "target_field": "raw", "pattern": "x", "replacement": "", "if": is_legacy}}]),
+        json!([{"grok": {"field": "kind", "patterns": ["^public$"], "on_failure": [remove]}}]),
+        json!([{"remove": {"field": "consent", "on_failure": [redact]}}]),
+        json!([{"fail": {"message": "refused", "on_failure": [{"set": {"field": "message", "value": "-"}}]}}]),
     ] {
         let error = run_update(&processors, &json!({"message": "secret"})).unwrap_err();
         assert!(
@@ -70,6 +80,26 @@ fn update_changes_the_fields_that_follow_from_it() {
         (
             json!([{"trim": {"field": "other", "if": "ctx.other != null"}}, {"set": {"field": "text", "copy_from": "message"}}, remove]),
             json!({"text": "a"}),
+        ),
+        (
+            json!([{"gsub": {"field": "message", "pattern": "a", "replacement": "-", "if": "ctx.kind == 'a'"}}]),
+            json!({"message": "-"}),
+        ),
+        (
+            json!([{"set": {"field": "message", "value": "b", "if": "ctx.kind == 'a'"}}, {"remove": {"field": "message", "if": "ctx.message == 'a'"}}]),
+            json!({}),
+        ),
+        (
+            json!([{"trim": {"field": "other", "on_failure": [
+                {"append": {"field": "message", "value": "failed"}},
+                {"set": {"field": "error.message", "value": "{{{_ingest.on_failure_message}}}"}},
+                {"set": {"field": "_index", "value": "failed"}},
+            ]}}]),
+            source.clone(),
+        ),
+        (
+            json!([{"trim": {"field": "other"}}, {"trim": {"field": "message", "on_failure": [remove]}}]),
+            source.clone(),
         ),
         (remove_if("ctx.size() > 1"), json!({})),
         (remove_if("ctx.toString().contains('auth')"), json!({})),
@@ -127,6 +157,24 @@ fn failed_line_keeps_the_text_that_its_redactions_leave() {
             "",
         ),
         (json!([grok, redact("message")]), line, r#"{"message":"a -"}"#),
+        (json!([grok, {"fail": {"message": "refused", "on_failure": [redact("message")]}}]), line, ""),
+        (json!([grok, {"trim": {"field": "consent", "on_failure": [redact("message")]}}]), line, ""),
+        (
+            json!([{"date": {"field": "birth", "target_field": "birth", "formats": ["UNIX"], "output_format": "yyyy"}}]),
+            r#"{"birth":1}"#,
+            "",
+        ),
+        (json!([{"user_agent": {"field": "user_agent"}}]), r#"{"user_agent":"a"#, r#"{"user_agent":"a"#),
+        (
+            json!([{"user_agent": {"field": "user_agent", "properties": ["name"]}}]),
+            r#"{"user_agent":"a"}"#,
+            "",
+        ),
+        (
+            json!([{"user_agent": {"field": "user_agent"}}, {"remove": {"field": "user_agent.original"}}]),
+            r#"{"user_agent":""}"#,
+            r#"{"user_agent":{"name":"Other","device":{"name":"Other"}}}"#,
+        ),
         (json!([grok, {"remove": {"field": "message", "if": "ctx.status == '401'"}}]), line, "{}"),
         (json!([grok, {"drop": {"if": "ctx.status == '401'"}}]), line, ""),
         (json!([grok, {"drop": {"if": "ctx.message == 'ping'"}}]), line, line),
@@ -154,4 +202,18 @@ fn failed_line_keeps_the_text_that_its_redactions_leave() {
         &Metadata::default(),
     );
     assert_eq!(result.unwrap_err().kind, ErrorKind::PipelineMissing);
+}
+
+#[test]
+fn target_overwrites_a_key_with_periods() {
+    for processor in [
+        json!({"gsub": {"field": "mask", "target_field": "user.email", "pattern": "x", "replacement": ""}}),
+        json!({"rename": {"field": "mask", "target_field": "user.email", "override": true}}),
+        json!({"grok": {"field": "mask", "patterns": ["%{WORD:user.email}"]}}),
+        json!({"dissect": {"field": "mask", "pattern": "%{user.email}"}}),
+        json!({"csv": {"field": "mask", "target_fields": ["user.email"]}}),
+    ] {
+        let result = run_update(&json!([processor]), &json!({"user.email": "secret", "mask": "hidden"}));
+        assert_eq!(result.unwrap()["user.email"], "hidden", "{processor}");
+    }
 }

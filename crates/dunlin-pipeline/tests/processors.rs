@@ -157,7 +157,7 @@ fn redactions_reach_every_value_that_they_name() {
         (
             &json!({"trim": {"field": "c", "target_field": "a.b"}}),
             r#"{"a.b":1,"c":"d"}"#,
-            r#"{"a.b":1,"c":"d","a":{"b":"d"}}"#,
+            r#"{"a.b":"d","c":"d","a":{"b":"d"}}"#,
         ),
         (
             &json!({"dissect": {"field": "a.b", "pattern": "%{a.b}?%{}"}}),

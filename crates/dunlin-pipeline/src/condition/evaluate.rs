@@ -18,6 +18,7 @@ struct Evaluator<'a, 'b> {
     arena: &'a Bump,
     budget: &'b mut WorkBudget,
     captures: &'b mut Captures,
+    assumed_keys: &'b [&'a str],
     has_read_missing_field: bool,
 }
 
@@ -25,8 +26,10 @@ pub(super) fn evaluate_condition<'a>(
     expression: &'a Expression,
     document: &mut Document<'a>,
 ) -> Result<bool> {
-    let Document { roots, arena, budget, captures, is_partial, is_condition_assumed, .. } = document;
-    let mut evaluator = Evaluator { roots, arena, budget, captures, has_read_missing_field: false };
+    let Document { roots, arena, budget, captures, is_partial, is_condition_assumed, assumed_keys, .. } =
+        document;
+    let mut evaluator =
+        Evaluator { roots, arena, budget, captures, assumed_keys, has_read_missing_field: false };
     match evaluator.evaluate_boolean(expression) {
         Err(error) if error.kind != dunlin_core::ErrorKind::InvalidArgument => Err(error),
         // The stored document may have the field, so a redaction must not be skipped.
@@ -177,7 +180,7 @@ impl<'a, 'b> Evaluator<'a, 'b> {
     ) -> Result<Option<&'c Value<'a>>> {
         self.budget.charge_steps(members.len())?;
         let member = members.iter().find(|member| Value::String(member.0) == *key);
-        self.has_read_missing_field |= member.is_none();
+        self.has_read_missing_field |= member.is_none_or(|member| self.assumed_keys.contains(&member.0));
         Ok(member.map(|member| &member.1))
     }
 

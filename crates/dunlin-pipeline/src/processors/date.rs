@@ -25,6 +25,7 @@ pub(super) struct Date {
     formats: Vec<LogDateFormat>,
     zone: Zone,
     output_format: DateFormat,
+    has_own_output_format: bool,
 }
 
 fn read_zone(node: Node) -> Result<Zone> {
@@ -46,18 +47,22 @@ impl Transform for Date {
         }
         let node = options.require_node("formats")?;
         let formats = node.read_list(|node| node.locate_error(LogDateFormat::parse(node.read_text()?)))?;
+        let output_format = options.take_value("output_format", Node::read_text)?;
         Ok(Self {
+            has_own_output_format: output_format.is_some(),
             fields: FieldPair::take_with_default_target(options, "@timestamp")?,
             formats,
             zone: options.take_value("timezone", read_zone)?.unwrap_or(Zone::Fixed(TimeZone::UTC)),
-            output_format: DateFormat::parse(
-                options.take_value("output_format", Node::read_text)?.unwrap_or(DEFAULT_OUTPUT_FORMAT),
-            )?,
+            output_format: DateFormat::parse(output_format.unwrap_or(DEFAULT_OUTPUT_FORMAT))?,
         })
     }
 
     fn record_removals(&self, removals: &mut Removals) {
         self.fields.record_overwrite(removals);
+        // The format may omit a part, such as the day of a birth date.
+        if self.has_own_output_format && self.fields.target.get_literal() != Some("@timestamp") {
+            removals.record_target(self.fields.target.get_literal());
+        }
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {

@@ -72,7 +72,7 @@ impl Transform for GrokProcessor {
                 }
             }
             let Some(value) = values else { continue };
-            document.set_value(path, value)?;
+            document.overwrite_value(path, value)?;
         }
         Ok(())
     }
@@ -103,7 +103,8 @@ impl Transform for DissectProcessor {
         let fields = fields.ok_or_else(|| create_field_error(path, "does not match the dissect pattern"))?;
         for ((name, text), fixed_name) in fields.zip(self.dissect.list_field_names()) {
             let value = Value::String(document.store_text(text)?);
-            document.set_value(fixed_name.map_or(Path::from_extracted_name(name), Path::parse), value)?;
+            document
+                .overwrite_value(fixed_name.map_or(Path::from_extracted_name(name), Path::parse), value)?;
         }
         Ok(())
     }

@@ -80,6 +80,10 @@ impl Transform for Set {
         }
     }
 
+    fn redacts_in_place(&self) -> bool {
+        true
+    }
+
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
         let path = self.field.resolve_path(document)?;
         let has_target = document.find_value(path)?.is_some();
@@ -187,8 +191,8 @@ impl Transform for Remove {
         self.fields.iter().try_for_each(|field| {
             let path = field.resolve_path(document)?;
             match document.remove_value(path)? {
-                None if !self.ignores_missing && !document.is_partial => {
-                    Err(create_field_error(path, "is missing"))
+                None if !self.ignores_missing => {
+                    document.fail_if_whole(|| create_field_error(path, "is missing"))
                 }
                 Some(_) => check_uncopied_fields(document, path),
                 None => Ok(()),
@@ -240,8 +244,8 @@ impl Transform for Rename {
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
         let (path, target) = (self.source.name.resolve_path(document)?, self.target.resolve_path(document)?);
         match document.copy_value(path)? {
-            None if self.source.ignores_missing || document.is_partial => return Ok(()),
-            None => return Err(create_field_error(path, "is missing")),
+            None if self.source.ignores_missing => return Ok(()),
+            None => return document.fail_if_whole(|| create_field_error(path, "is missing")),
             Some(_) if !self.overrides && document.find_nested_value(target)?.is_some() => {
                 return Err(create_field_error(target, "already exists"));
             }
@@ -250,8 +254,8 @@ impl Transform for Rename {
         // The target may be below the source, so the source is removed first, and restored after a failure.
         let source = document.select_spelling(path)?;
         let value = document.remove_value(source)?.unwrap_or_default();
-        document
-            .set_value(target, value.clone())
+        let set_target = if self.overrides { Document::overwrite_value } else { Document::set_value };
+        set_target(document, target, value.clone())
             .or_else(|error| document.set_value(path, value).and(Err(error)))
     }
 }
@@ -280,13 +284,13 @@ impl Transform for DotExpander {
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
-        let (parent, is_partial) = (self.parent.as_deref().map(Path::parse), document.is_partial);
+        let parent = self.parent.as_deref().map(Path::parse);
         let members = match parent {
             None if let Value::Object(members) = &document.roots[Root::Source as usize] => members,
             None => return Ok(()),
             Some(path) => match document.find_nested_value(path)? {
                 Some(Value::Object(members)) => members,
-                None if is_partial => return Ok(()),
+                None => return document.fail_if_whole(|| create_field_error(path, "is not an object")),
                 _ => return Err(create_field_error(path, "is not an object")),
             },
         };
@@ -331,6 +335,6 @@ impl Transform for Fail {
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
-        if document.is_partial { Ok(()) } else { Err(format_error!(InvalidArgument, "{:.1000}", self.0)) }
+        document.fail_if_whole(|| format_error!(InvalidArgument, "{:.1000}", self.0))
     }
 }

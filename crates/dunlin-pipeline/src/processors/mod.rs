@@ -30,6 +30,11 @@ pub(crate) trait Transform: Send + Sync {
 
     /// The default is for a processor that only adds text, or changes its form.
     fn record_removals(&self, _: &mut Removals) {}
+
+    /// Whether it can hide a value, and under an assumed condition changes only a field that an update has.
+    fn redacts_in_place(&self) -> bool {
+        false
+    }
 }
 
 pub(crate) fn compile_transform(
@@ -118,9 +123,11 @@ impl SourceField {
     pub fn copy_value<'a>(&'a self, document: &mut Document<'a>) -> Result<Option<(Path<'a>, Value<'a>)>> {
         let path = self.name.resolve_path(document)?;
         match document.copy_value(path)? {
-            None | Some(Value::Null) if self.ignores_missing || document.is_partial => Ok(None),
-            None => Err(create_field_error(path, "is missing")),
-            Some(Value::Null) => Err(create_field_error(path, "is null")),
+            None | Some(Value::Null) if self.ignores_missing => Ok(None),
+            None => document.fail_if_whole(|| create_field_error(path, "is missing")).map(|()| None),
+            Some(Value::Null) => {
+                document.fail_if_whole(|| create_field_error(path, "is null")).map(|()| None)
+            }
             Some(value) => Ok(Some((path, value))),
         }
     }
@@ -165,7 +172,7 @@ impl FieldPair {
         })
     }
 
-    /// A result in place of the source keeps its text, and a new `@timestamp` hides none.
+    /// For a processor whose result keeps the text of its source. A new `@timestamp` hides none.
     fn record_overwrite(&self, removals: &mut Removals) {
         let target = self.target.get_literal();
         let ends_source = |target: &str| {
@@ -179,7 +186,7 @@ impl FieldPair {
 
     fn set_target<'a>(&'a self, document: &mut Document<'a>, value: Value<'a>) -> Result<()> {
         let path = self.target.resolve_path(document)?;
-        document.set_value(path, value)
+        document.overwrite_value(path, value)
     }
 
     /// Converts the source's value, or each element if it is an array.
@@ -205,7 +212,7 @@ impl FieldPair {
         };
         if spellings.is_empty() {
             let value = convert_value(document, path, value)?;
-            return document.set_value(target, value);
+            return document.overwrite_value(target, value);
         }
         // Only the spelling that other processors read decides the outcome, and its failure skips no other.
         let (main_spelling, mut result) = (document.select_spelling(path)?.spelling, Ok(()));

@@ -91,7 +91,7 @@ impl Transform for JsonProcessor {
                 ));
             }
         }
-        document.is_source_changed = true;
+        document.changed_roots[Root::Source as usize] = true;
         Ok(())
     }
 }
@@ -248,7 +248,7 @@ impl Transform for Csv {
                 None => continue,
             };
             let target = target.resolve_path(document)?;
-            document.set_value(target, value)?;
+            document.overwrite_value(target, value)?;
         }
         Ok(())
     }

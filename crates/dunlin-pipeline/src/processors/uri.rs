@@ -73,7 +73,7 @@ impl Transform for UriParts {
         }
         let target = self.fields.target.resolve_path(document)?;
         let removed_value = if self.removes_source { document.remove_value(path)? } else { None };
-        document.set_value(target, Value::Object(members)).or_else(|error| {
+        document.overwrite_value(target, Value::Object(members)).or_else(|error| {
             removed_value.map_or(Ok(()), |value| document.set_value(path, value)).and(Err(error))
         })
     }

@@ -164,6 +164,10 @@ impl Transform for UserAgent {
 
     fn record_removals(&self, removals: &mut Removals) {
         self.fields.record_overwrite(removals);
+        match self.properties.contains(&"original") {
+            true => removals.record_expansion(self.fields.target.get_literal()),
+            false => removals.record_target(self.fields.target.get_literal()),
+        }
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
