@@ -31,9 +31,13 @@ impl RowSplitter {
         Self { delimiter, ..Self::default() }
     }
 
+    pub fn has_incomplete_row(&self) -> bool {
+        self.row_offset < self.text.len()
+    }
+
     /// `take_row` must have returned `None` since the last call.
     pub fn add_line(&mut self, line_number: u64, line: &str) {
-        if self.row_offset == self.text.len() {
+        if !self.has_incomplete_row() {
             *self = Self { line_number, ..Self::new(self.delimiter) };
         }
         self.text.extend([line, "\n"]);

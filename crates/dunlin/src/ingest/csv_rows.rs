@@ -1,11 +1,15 @@
 //! Turns the rows of a CSV file with a header into JSON objects.
 
 use std::fmt::Write;
+use std::sync::Arc;
 
 use serde_json::Value;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::Instant;
 
 use super::csv_cells::{Row, RowSplitter};
 use super::input::{InputFormat, InputLine, LineContent};
+use super::records::RECORD_TIMEOUT;
 use crate::search::csv::needs_formula_escape;
 
 const DELIMITERS: [char; 4] = ['|', '\t', ';', ','];
@@ -98,12 +102,57 @@ impl CsvReader {
     }
 
     /// Returns the rows that `line` completes.
-    pub fn add_line(&mut self, line_number: u64, line: &str) -> Vec<InputLine> {
+    fn add_line(&mut self, line_number: u64, line: &str) -> Vec<InputLine> {
         self.splitter.add_line(line_number, line);
         self.take_rows(false)
     }
 
-    pub fn take_rows(&mut self, is_input_ended: bool) -> Vec<InputLine> {
+    /// Joins `lines` into rows until they end, or those that are queued at `stop_notification` do. A row of a pipe waits
+    /// for its closing quote only until `RECORD_TIMEOUT`.
+    pub async fn forward_rows(
+        mut self,
+        mut lines: mpsc::Receiver<InputLine>,
+        sender: mpsc::Sender<InputLine>,
+        stop_notification: Arc<Notify>,
+        is_pipe: bool,
+    ) {
+        let (mut batch, mut deadline, batch_size) = (Vec::new(), None, lines.max_capacity());
+        loop {
+            let wait_for_deadline = async {
+                tokio::time::sleep_until(deadline?).await;
+                deadline
+            };
+            tokio::select! {
+                biased;
+                () = stop_notification.notified() => {
+                    lines.close();
+                    continue;
+                }
+                _ = lines.recv_many(&mut batch, batch_size) => {}
+                Some(_) = wait_for_deadline => {}
+            }
+            let mut rows = if batch.is_empty() { self.take_rows(true) } else { Vec::new() };
+            for line in batch.drain(..) {
+                match line.content {
+                    Ok(LineContent::CsvLine(text)) => rows.extend(self.add_line(line.number, &text)),
+                    _ => rows.push(line),
+                }
+            }
+            let earlier_deadline = deadline.filter(|_| rows.is_empty());
+            for row in rows {
+                let Ok(()) = sender.send(row).await else { return };
+            }
+            let has_incomplete_row = self.splitter.has_incomplete_row();
+            if !has_incomplete_row && lines.is_closed() && lines.is_empty() {
+                return;
+            }
+            deadline = (is_pipe && has_incomplete_row)
+                .then(|| earlier_deadline.unwrap_or_else(|| Instant::now() + RECORD_TIMEOUT));
+        }
+    }
+
+    /// With `is_input_ended`, an unclosed quote is text.
+    fn take_rows(&mut self, is_input_ended: bool) -> Vec<InputLine> {
         let mut lines = Vec::new();
         while let Some(row) = self.splitter.take_row(is_input_ended) {
             lines.extend(self.convert_row(row));

@@ -59,6 +59,9 @@ pub struct InputLine {
 pub enum LineContent {
     /// An object.
     Json(String),
+    CsvHeader(Box<CsvReader>),
+    /// Any line after that, even a blank one. `CsvReader` joins them into rows.
+    CsvLine(String),
     /// An object with a member for each cell that is not empty.
     CsvRow(String),
     Text(String),
@@ -159,14 +162,11 @@ fn send_lines(
 ) -> Result<()> {
     let (mut bytes, mut number, mut first_invalid_line_number) = (Vec::new(), 0, None);
     let (mut is_binary_data, mut split_characters) = (false, SplitCharacters::default());
-    let (mut csv_reader, mut is_first_line) = (None::<CsvReader>, true);
+    let (mut is_csv, mut is_first_line) = (false, true);
     loop {
         bytes.clear();
         skip_nul_bytes(&mut input)?;
         if input.by_ref().take(MAX_DOCUMENT_BYTES as u64 + 1).read_until(b'\n', &mut bytes)? == 0 {
-            for row in csv_reader.iter_mut().flat_map(|reader| reader.take_rows(true)) {
-                _ = sender.blocking_send(row);
-            }
             bytes = match (split_characters.take_remaining_line(), first_invalid_line_number) {
                 (Some(line), _) => line,
                 (None, None) => return Ok(()),
@@ -203,22 +203,19 @@ fn send_lines(
             (record, remaining_text) = split_at_padding(records);
             number += 1;
             let line = remove_color_codes(trim_line(record));
-            let mut csv_rows = Vec::new();
-            let input_line = match (&text, &mut csv_reader) {
-                (Err(reason), _) => Some(InputLine { number, content: Err(reason.clone()) }),
-                (_, Some(reader)) => {
-                    csv_rows = reader.add_line(number, &line);
-                    None
+            let content = match &text {
+                Err(reason) => Err(reason.clone()),
+                _ if is_csv => Ok(LineContent::CsvLine(line.into_owned())),
+                _ if line.trim().is_empty() => continue,
+                _ if std::mem::take(&mut is_first_line)
+                    && let Some(reader) = CsvReader::read_header(&line, format) =>
+                {
+                    is_csv = true;
+                    Ok(LineContent::CsvHeader(Box::new(reader)))
                 }
-                _ if line.trim().is_empty() => None,
-                _ => {
-                    if std::mem::take(&mut is_first_line) {
-                        csv_reader = CsvReader::read_header(&line, format);
-                    }
-                    csv_reader.is_none().then(|| InputLine { number, content: convert_line(&line, format) })
-                }
+                _ => convert_line(&line, format),
             };
-            if input_line.into_iter().chain(csv_rows).any(|line| sender.blocking_send(line).is_err()) {
+            if sender.blocking_send(InputLine { number, content }).is_err() {
                 return Ok(());
             }
         }
@@ -325,8 +322,12 @@ mod tests {
         assert!(lines.is_sorted_by(|left, right| left.number < right.number));
         let values = lines.into_iter().map(|line| match line.content {
             Ok(
-                LineContent::Text(text) | LineContent::InvalidJson(text) | LineContent::InvalidCsvRow(text),
+                LineContent::Text(text)
+                | LineContent::InvalidJson(text)
+                | LineContent::InvalidCsvRow(text)
+                | LineContent::CsvLine(text),
             ) => text.into(),
+            Ok(LineContent::CsvHeader(_)) => json!("header"),
             Ok(LineContent::Json(text) | LineContent::CsvRow(text)) => {
                 let document: serde_json::Value = serde_json::from_str(&text).unwrap();
                 document.get("message").unwrap_or(&document).clone()

@@ -35,7 +35,7 @@ use encoding_rs::Encoding;
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use jiff::Timestamp;
-use serde::de::IgnoredAny;
+use serde_json::Value;
 use tokio::sync::mpsc;
 
 use self::bulk_sender::BulkSender;
@@ -183,12 +183,7 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
                 progress.suspend(|| eprintln!("line {number}: {}", escape_text(&reason)));
             }
         }
-        for name in &written_names {
-            client
-                .post_json::<IgnoredAny>(&[name, "_refresh"], "ignore_unavailable=true", String::new())
-                .await?;
-        }
-        Ok(())
+        refresh_indexes(&client, &written_names).await
     };
     let result = tokio::select! {
         result = store_records => result,
@@ -219,6 +214,18 @@ pub async fn run_ingest(arguments: IngestArguments) -> Result<()> {
     ensure!(!is_interrupted.get(), "interrupted by a signal; {}", describe_pending_lines());
     reader.await?.with_context(describe_input)?;
     ensure!(refused_count == 0, "refused lines: {refused_count}");
+    Ok(())
+}
+
+async fn refresh_indexes(client: &ClusterClient, names: &BTreeSet<String>) -> Result<()> {
+    for name in names {
+        let response: Value =
+            client.post_json(&[name, "_refresh"], "ignore_unavailable=true", String::new()).await?;
+        // The API key covers this index only through an alias, which a pipeline may have chosen.
+        if response["_shards"]["total"] == 0 {
+            return client.post_json::<Value>(&["*", "_refresh"], "", String::new()).await.map(drop);
+        }
+    }
     Ok(())
 }
 

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use super::container::{
     Stream, find_part_tag, format_source_key, is_partial_log, parse_cri_prefix, parse_stream,
 };
-use super::csv_rows::is_time_column;
+use super::csv_rows::{CsvReader, is_time_column};
 use super::input::{InputLine, LineContent};
 use super::invalid_json::list_valid_members;
 use super::line_format::LineFormat;
@@ -32,7 +32,7 @@ use crate::json_members::{decode_value, list_members};
 /// How long a record from a pipe waits for its next line.
 const CONTINUATION_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a record from a pipe waits for all of its lines.
-const RECORD_TIMEOUT: Duration = Duration::from_secs(5);
+pub const RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 /// The largest difference between the times of consecutive lines of a container's stack trace.
 const MAX_TRACE_GAP: SignedDuration = SignedDuration::from_secs(1);
 /// The same for the parts of one line.
@@ -107,6 +107,8 @@ pub struct RecordReader {
     idle_start: Option<Instant>,
     /// The text lines whose time was read in each format.
     pub format_counts: BTreeMap<LineFormat, u64>,
+    /// A task then joins the lines into rows, and receives `stop_notification`.
+    is_csv: bool,
     /// The last column that `find_cell_time` read.
     csv_time_column: Option<String>,
     csv_row_count: u64,
@@ -219,6 +221,7 @@ impl RecordReader {
             is_last_dated_line_unindented: false,
             idle_start: None,
             format_counts: BTreeMap::new(),
+            is_csv: false,
             csv_time_column: None,
             csv_row_count: 0,
             invalid_csv_row_count: 0,
@@ -256,7 +259,7 @@ impl RecordReader {
             };
             tokio::select! {
                 biased;
-                () = self.stop_notification.notified() => self.receiver.close(),
+                () = self.stop_notification.notified(), if !self.is_csv => self.receiver.close(),
                 line = self.receiver.recv() => match line {
                     Some(line) => self.add_line(line),
                     None if self.open_records.is_empty() => break,
@@ -333,7 +336,11 @@ impl RecordReader {
                 self.csv_row_count += 1;
                 self.add_json(number, json, true)
             }
-            LineContent::Text(text) => self.add_text(number, text, None),
+            LineContent::CsvHeader(reader) => {
+                self.start_csv_task(*reader);
+                Ok(())
+            }
+            LineContent::Text(text) | LineContent::CsvLine(text) => self.add_text(number, text, None),
             LineContent::InvalidCsvRow(text) => {
                 self.invalid_csv_row_count += 1;
                 self.add_text(number, text, None)
@@ -350,6 +357,13 @@ impl RecordReader {
         let number = number.max(self.last_line_number);
         self.last_line_number = number;
         self.close_records(|record| number - record.last_number > MAX_INTERLEAVED_LINE_COUNT);
+    }
+
+    fn start_csv_task(&mut self, reader: CsvReader) {
+        let (sender, receiver) = mpsc::channel(self.receiver.max_capacity());
+        let lines = std::mem::replace(&mut self.receiver, receiver);
+        self.is_csv = true;
+        tokio::spawn(reader.forward_rows(lines, sender, self.stop_notification.clone(), self.is_pipe));
     }
 
     /// `member_time` is that of invalid JSON.

@@ -523,6 +523,24 @@ async fn reads_csv_time_from_two_columns_or_in_kibana_format() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn unclosed_csv_quote_withholds_no_row_of_a_pipe() {
+    for is_stopped in [false, true] {
+        let (sender, receiver) = mpsc::channel(10);
+        let (thread_sender, text) = (sender.clone(), "time,message\n1,\"cut\n2,later\n");
+        let read_text = move || read_lines(text.as_bytes(), InputFormat::Auto, None, &thread_sender);
+        std::thread::spawn(read_text).join().unwrap().unwrap();
+        let mut reader = create_reader(receiver, &[], true);
+        if is_stopped {
+            reader.stop_notification.notify_one();
+        }
+        for expected_number in [2, 3] {
+            let record = tokio::time::timeout(2 * RECORD_TIMEOUT, reader.read_record()).await.unwrap();
+            assert_eq!(record.unwrap().0, expected_number);
+        }
+    }
+}
+
 #[tokio::test]
 async fn csv_duration_is_no_time() {
     for time in ["2026-01-02 03:04:05", "1767323045"] {
