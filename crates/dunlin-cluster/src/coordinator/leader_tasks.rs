@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use dunlin_core::{ErrorKind, TaskGuard};
 use dunlin_store::ETag;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
@@ -12,13 +13,15 @@ use super::connectivity::UnreachedMember;
 use super::health::{MAX_TIMEOUT, Observations, Outcome, Probe, TICK_INTERVAL};
 use super::leader::Leader;
 use super::standby::POLL_INTERVAL;
-use crate::Address;
 use crate::leader_record::LeaderRecord;
 use crate::messages::{AnnounceLeaderRequest, PROBE_TIMEOUT, ProbeRequest};
+use crate::{Address, Member};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(750);
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_ANNOUNCEMENTS: usize = 512;
+/// Each observer's connections to the holder of a claimed address, which may have a record for each process.
+const HOLDER_PROBE_COUNT: usize = 8;
 
 /// Ends the leadership, even if its task is aborted.
 struct LeadershipGuard<'a>(&'a SharedState);
@@ -153,12 +156,23 @@ impl SharedState {
         }
     }
 
-    /// Tells the leader if a new connection to the address of `claimant` reaches it. The handshake compares the node id.
-    async fn probe_claimant(&self, claimant: crate::Member) {
-        if self.membership.get_rpc_client().probe_address(&claimant.rpc_address).await {
-            let now = self.environment.get_monotonic_time();
-            let _ = self.with_leader(|leader| leader.confirm_address(&claimant, now));
+    /// Tells the leader if a new connection to the address of `claimant` reaches it, and no connection of an observer
+    /// reaches the holder. The handshake compares the node id. Only this host may have a stale record of the address.
+    async fn probe_claimant(&self, claimant: Member) {
+        let client = self.membership.get_rpc_client();
+        if !client.probe_address(&claimant.rpc_address).await {
+            return;
         }
+        let Ok(probe) = self.with_leader(|leader| leader.plan_holder_probe(&claimant)) else { return };
+        if let Some((holder, observers)) = probe {
+            let request = ProbeRequest { addresses: vec![holder; HOLDER_PROBE_COUNT], detects_loss: false };
+            let calls = observers.iter().map(|observer| client.call(observer, &request, 2 * PROBE_TIMEOUT));
+            if join_all(calls).await.into_iter().flatten().any(|results| results.contains(&true)) {
+                return;
+            }
+        }
+        let now = self.environment.get_monotonic_time();
+        let _ = self.with_leader(|leader| leader.confirm_address(&claimant, now));
     }
 
     /// A member that misses the announcement finds the leader in the store.

@@ -28,6 +28,7 @@ pub struct MemoryNetwork(Arc<Mutex<NetworkState>>);
 #[derive(Default)]
 struct NetworkState {
     listeners: HashMap<Address, mpsc::Sender<MemoryStream>>,
+    stale_listeners: HashMap<Link, mpsc::Sender<MemoryStream>>,
     blocked_links: Vec<Link>,
     isolated_addresses: Vec<Address>,
     blocked_tasks: Vec<Waker>,
@@ -52,6 +53,14 @@ impl MemoryNetwork {
     /// Holds back what `sender` sends to `receiver`.
     pub fn block_link(&self, sender: &Address, receiver: &Address) {
         self.0.lock().blocked_links.push((sender.with_node_id(None), receiver.with_node_id(None)));
+    }
+
+    /// From now on `sender` reaches the present listener of `address` even after its replacement, as with a cached DNS record.
+    pub fn pin_listener(&self, sender: &Address, address: &Address) {
+        let (mut state, link) = (self.0.lock(), (sender.with_node_id(None), address.with_node_id(None)));
+        if let Some(listener) = state.listeners.get(&link.1).cloned() {
+            state.stale_listeners.insert(link, listener);
+        }
     }
 
     /// Holds back everything to and from `address`.
@@ -94,9 +103,12 @@ impl Transport for MemoryTransport {
             std::future::poll_fn(|context| self.network.poll_link(link, context)).await;
         }
         let (local, remote) = tokio::io::duplex(STREAM_BUFFER_BYTES);
+        let listener = {
+            let state = self.network.0.lock();
+            state.stale_listeners.get(&outbound_link).or(state.listeners.get(address)).cloned()
+        };
         let remote =
             MemoryStream { stream: remote, network: self.network.clone(), inbound_link: outbound_link };
-        let listener = self.network.0.lock().listeners.get(address).cloned();
         listener
             .and_then(|listener| listener.try_send(remote).ok())
             .ok_or(io::ErrorKind::ConnectionRefused)?;

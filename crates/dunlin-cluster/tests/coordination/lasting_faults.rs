@@ -129,6 +129,21 @@ async fn replaced_process_does_not_evict_its_replacement() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replaced_process_that_only_the_leader_reaches_does_not_evict_its_replacement() {
+    let (mut cluster, nodes) = start_cluster().await;
+    let address = nodes.indexers[0].server.get_address();
+    nodes
+        .coordinators
+        .iter()
+        .for_each(|node| cluster.network.pin_listener(node.server.get_address(), address));
+    let replacement = cluster.start_node_at(Role::Indexer, address.as_str()).await;
+    for second in 0..60 {
+        cluster.advance_time(1.0).await;
+        assert!(nodes.searchers[0].membership.get_state().is_live(replacement.id), "second={second}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn leader_with_outdated_members_admits_the_workers_that_restarted_at_their_addresses() {
     let (mut cluster, Nodes { mut coordinators, mut indexers, mut searchers }) = start_cluster().await;
     coordinators.sort_by_key(|node| !node.is_leader());

@@ -13,6 +13,7 @@ use crate::{Address, ClusterState, LoadReport, Member, MemberStatus, QuarantineC
 
 /// A late heartbeat of a node that has left is ignored for this long.
 const DEPARTURE_RETENTION: Duration = Duration::from_secs(10);
+const HOLDER_OBSERVER_COUNT: usize = 3;
 
 #[derive(Default)]
 pub(super) struct MemberChanges {
@@ -70,6 +71,21 @@ impl Leader {
             self.shards.record_rejoin(now);
         }
         true
+    }
+
+    /// The address of the member that holds that of `claimant`, with its node id, and those of the workers that should
+    /// probe it. `None` unless that member sends heartbeats.
+    pub fn plan_holder_probe(&self, claimant: &Member) -> Option<(Address, Vec<Address>)> {
+        let rows = (self.observations.members.values()).filter(|row| {
+            row.heartbeats.has_heartbeat
+                && !self.observations.has_timed_out(row)
+                && row.member.id != claimant.id
+        });
+        let (holders, others): (Vec<_>, Vec<_>) = (rows.map(|row| &row.member))
+            .partition(|member| member.rpc_address.as_str() == claimant.rpc_address.as_str());
+        let observers = others.into_iter().filter(|member| member.role != Role::Coordinator);
+        let observers = observers.take(HOLDER_OBSERVER_COUNT).map(|member| member.rpc_address.clone());
+        Some((holders.first()?.rpc_address.clone(), observers.collect()))
     }
 
     /// Called once a new connection to the address of `claimant` has reached it. The next tick evicts the holder.
