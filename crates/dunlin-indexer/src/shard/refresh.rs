@@ -601,6 +601,8 @@ impl Shard {
         // those that wait for its lock get it next.
         self.refresh_index(uuid, Urgency::Advance).await.ok()?;
         let guard = self.lock_index(uuid).await?;
+        // A late refresh may have been overtaken by a commit, and must not end within the rows of its checkpoint.
+        let sequence = sequence.max(self.views.lock().sequence);
         Some((guard, self.prepare_refresh(uuid, sequence, Urgency::Advance).await.ok()??))
     }
 
