@@ -1,8 +1,8 @@
-# Millions of client ids delay a failover on a narrow network (open)
+# Millions of client ids delayed a failover
 
-- **Found by** the surge benchmark on separate machines: 6.8 s with 11 million ids.
-- **Symptom.** On one machine, the first bulk after the kill of their owner takes 2.7 s. With 16 MB/s from the store it takes 8.6 s (one run each).
-- **Cause.** The successor loads 8 bytes for each id before it decides a write with an id. The load already overlaps the replay and the lease, so it is bound by bandwidth. [id-lookup.md](../id-lookup.md) has the earlier attempts.
-- **What would not**, by arithmetic. Loading the segments' filters first takes a quarter of the bytes, but adds reads for their false positives and only moves the limit. Deciding a write without the hashes could store an id twice.
-- **What would.** A standby that keeps the hashes, for twice the memory. It was not attempted.
-- **Test.** `tests/reproductions/client_ids_delay_failover.py`, an expected failure.
+- **Found by** the surge benchmark on separate machines: 6.8 s with 11 million ids, and 42 s after a zone's loss with 54 million on one successor.
+- **Cause.** The successor read 8 bytes for each id from the store, in two dependent reads per segment, and sorted them on the pool's share that its replays use.
+  It also loaded indexes that no longer received ids. A new leader knew no shard's load, and gave one indexer 7 of 16 shards.
+- **Fix.** Each shard has a published standby, chosen by load, which copies the owner's sorted hashes to its disk cache. [failover-with-ids.md](../failover-with-ids.md) has the options and the costs.
+- **Tests.** `tests/reproductions/client_ids_delay_failover.py` took 7.7 s before and 2.7 s after. `standby_decides_new_ids_without_reading_their_hashes_from_the_store`,
+  `takeover_loads_no_hashes_of_an_index_whose_writes_no_longer_have_ids`, and `new_leader_gives_the_shards_of_a_failed_domain_to_their_standbys_and_spreads_their_load`.

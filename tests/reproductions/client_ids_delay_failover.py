@@ -3,11 +3,11 @@
 Trigger: the index has 11 million client ids on one shard, and the store sends 16 MB/s. Needs `nft` and a network namespace.
 Control: it has 50,000.
 
-Cause: the successor loads 8 bytes for each id before it decides any write with an id.
+A successor needs 8 bytes for each id before it decides any write with an id, so it copies them beforehand.
 """
 
-# Expected failure: always
-# Duration: 55 s
+# Cores: exclusive
+# Duration: 30 s
 
 import random
 import time

@@ -55,6 +55,7 @@ pub(crate) struct StateUpdate {
     pub load_percents: Vec<(NodeId, u8)>,
     pub shard_count: u16,
     pub shard_owners: Vec<(ShardId, Option<NodeId>)>,
+    pub shard_standbys: Vec<(ShardId, NodeId)>,
     pub shard_epochs: Vec<(ShardId, Epoch)>,
     pub first_added_shard: Option<ShardId>,
     pub assignment: AssignmentDelta,
@@ -96,6 +97,9 @@ impl StateUpdate {
                 update.shard_owners.push((ShardId(index as u16), owner));
             }
         }
+        let new_standbys =
+            new.shard_standbys.iter().filter(|(shard, id)| old.shard_standbys.get(shard) != Some(id));
+        update.shard_standbys.extend(new_standbys.map(|(shard, id)| (*shard, *id)));
         let new_epochs =
             new.shard_epochs.iter().filter(|(shard, epoch)| old.shard_epochs.get(shard) != Some(epoch));
         update.shard_epochs.extend(new_epochs.map(|(shard, epoch)| (*shard, *epoch)));
@@ -123,6 +127,7 @@ impl StateUpdate {
         (state.leader, state.desired_counts) = (self.leader, self.desired_counts);
         state.is_search_tier_complete = self.is_search_tier_complete;
         state.failed_zone = self.failed_zone;
+        state.shard_standbys.extend(self.shard_standbys);
         state.shard_epochs.extend(self.shard_epochs);
         state.first_added_shard = self.first_added_shard;
         self.assignment.apply_to_table(&mut state.assignment);

@@ -158,7 +158,7 @@ impl Member {
 pub struct ClusterState {
     /// Raised by every change that this node sees. It is 0 until the first, and means nothing on another node.
     pub version: u64,
-    /// The last `version` at which anything but `assignment`, `shard_epochs`, `desired_counts`,
+    /// The last `version` at which anything but `assignment`, `shard_standbys`, `shard_epochs`, `desired_counts`,
     /// `is_search_tier_complete` or a `load_percent` changed.
     pub topology_version: u64,
     pub leader: Option<NodeId>,
@@ -168,6 +168,9 @@ pub struct ClusterState {
     pub failed_zone: Option<Zone>,
     /// By shard number. The assigned owner may not be serving the shard yet.
     pub shard_owners: Vec<Option<NodeId>>,
+    /// The indexer that keeps a copy of each shard's id hashes, and gets the shard if its owner fails. An entry stays
+    /// until it is replaced, so it may name the owner or a former member.
+    pub shard_standbys: BTreeMap<ShardId, NodeId>,
     /// The highest epoch that each shard has been served in. A head with a lower one was restored from an older version.
     pub shard_epochs: BTreeMap<ShardId, Epoch>,
     /// This shard and all higher ones did not exist at the start of the leader's term, or of an earlier term after which

@@ -17,6 +17,7 @@ use dunlin_log::{LogPosition, LogWriter};
 
 use crate::admission::STORE_OUTAGE_THRESHOLD;
 use crate::node::Node;
+use crate::standby::run_standby;
 use crate::stream_sweep::{run_stream_sweeps, sweep_streams};
 use crate::takeover::own_shard;
 use crate::upload_monitor::{UploadMonitor, needs_upload_tests};
@@ -131,6 +132,7 @@ pub(crate) async fn run_streams(node: Arc<Node>) {
         never = node.segments.adjust_rates(&node.config) => match never {},
         never = upload_monitor.run_probes(&node) => match never {},
         never = run_stream_sweeps(&node) => match never {},
+        never = run_standby(&node) => match never {},
     };
     if let Err(error) = sweep_streams(&node, &[stream]).await {
         node.report_error("removing the log", &error);

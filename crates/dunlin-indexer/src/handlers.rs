@@ -18,6 +18,7 @@ use crate::admission::{check_admission, check_store_progress};
 use crate::handover::HandoverRequest;
 use crate::node::Node;
 use crate::shard::Shard;
+use crate::standby::{IdHashPartsRequest, serve_hash_parts};
 
 fn register_handler<R: Rpc, F>(node: &Arc<Node>, server: &RpcServer, handler: fn(Arc<Node>, R) -> F)
 where
@@ -155,6 +156,9 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
     register_handler(node, server, |node, request: HandoverRequest| async move {
         let Some(shard) = node.shards.read().get(&request.shard).cloned() else { return Ok(None) };
         Ok(shard.wait_for_offer().await)
+    });
+    register_handler(node, server, |node, request: IdHashPartsRequest| async move {
+        Ok(serve_hash_parts(&*node.get_served_shard(request.shard)?, request))
     });
     register_handler(node, server, |node, request: ShardStatusRequest| async move {
         let shards = node.list_shards();

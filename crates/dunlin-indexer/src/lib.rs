@@ -32,6 +32,7 @@ mod recovery;
 mod retirement;
 mod segment_storage;
 mod shard;
+mod standby;
 mod state;
 mod stream_sweep;
 mod table_budget;

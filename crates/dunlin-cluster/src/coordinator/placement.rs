@@ -10,7 +10,7 @@ use dunlin_core::limits::MAX_SHARD_COUNT;
 use dunlin_core::{MonotonicTime, NodeId, ShardId};
 
 use super::CoordinatorConfig;
-use super::health::EjectionCause;
+use super::health::{EjectionCause, MAX_REMAINING_UTILIZATION};
 use crate::{Member, ShardLoad, Zone};
 
 /// The share of a new one-second sample in a smoothed rate.
@@ -45,6 +45,11 @@ const HEAVY_SHED_INTERVAL: Duration = Duration::from_secs(600);
 /// For this long, balancing prefers the shards of a lost or ejected indexer, of which their new owners have cached least.
 const DISPLACEMENT_RETENTION: Duration = Duration::from_secs(600);
 
+/// Of the mean weight. A standby is replaced once a failure would leave it this far above another indexer.
+const MAX_STANDBY_GAP: f64 = 0.15;
+/// The same for the failure itself, at which the standby's copies are worth more.
+const MAX_SUCCESSOR_GAP: f64 = 0.5;
+
 pub(super) fn compute_shard_count(indexer_count: usize, config: &CoordinatorConfig) -> u16 {
     indexer_count.saturating_mul(config.shards_per_indexer).clamp(1, MAX_SHARD_COUNT) as u16
 }
@@ -53,6 +58,7 @@ pub(super) struct IndexerLoad<'a> {
     pub member: &'a Member,
     pub cpu_utilization: f32,
     pub queue_pressure: f32,
+    pub is_refusing: bool,
     /// Set while it is ejected and still an outlier.
     pub ejection_cause: Option<EjectionCause>,
     pub is_recent_outlier: bool,
@@ -83,8 +89,12 @@ impl IndexerLoad<'_> {
 pub(super) struct ShardPlacer {
     /// Smoothed bytes per second, by shard number.
     write_rates: Vec<f64>,
+    /// Whether a sample has had any shard.
+    has_rates: bool,
     /// By shard number, the next owners of the suspected indexers' shards.
     successors: BTreeMap<usize, NodeId>,
+    /// See [`crate::ClusterState::shard_standbys`].
+    pub standbys: BTreeMap<ShardId, NodeId>,
     /// The indexers that could take shards in the last tick.
     eligible_indexers: Vec<NodeId>,
     /// The first and the last of the latest series of arrivals.
@@ -133,6 +143,11 @@ impl Totals {
         self.0.iter().min_by(|left, right| left.1.total_cmp(right.1)).map(|(id, _)| *id)
     }
 
+    /// How far `id` is above the lightest indexer.
+    fn measure_gap(&self, id: NodeId) -> Option<f64> {
+        Some(self.0.get(&id)? - self.0.values().copied().reduce(f64::min)?)
+    }
+
     fn list_ascending(&self) -> Vec<(NodeId, f64)> {
         let mut totals: Vec<_> = self.0.iter().map(|(id, total)| (*id, *total)).collect();
         totals.sort_by(|left, right| left.1.total_cmp(&right.1));
@@ -151,9 +166,69 @@ impl ShardPlacer {
         self.write_rates.resize(owners.len(), 0.0);
         for load in indexers.iter().flat_map(|indexer| indexer.shards) {
             if let Some(rate) = self.write_rates.get_mut(usize::from(load.shard.0)) {
-                *rate += SMOOTHING_FACTOR * (load.bytes_per_second as f64 - *rate);
+                // A new leader's first decisions need the full rates.
+                let factor = if self.has_rates { SMOOTHING_FACTOR } else { 1.0 };
+                *rate += factor * (load.bytes_per_second as f64 - *rate);
             }
         }
+        self.has_rates |= indexers.iter().any(|indexer| !indexer.shards.is_empty());
+    }
+
+    /// Called once per sample. Spreads the standbys of each failure domain's shards over the other indexers, so that the
+    /// domain's failure leaves those evenly loaded. A domain is a zone if the others can replace it, and otherwise an indexer.
+    pub fn plan_standbys(&mut self, owners: &[Option<NodeId>], indexers: &[IndexerLoad]) {
+        let (weights, zones) = (self.compute_weights(owners.len()), list_zones(indexers));
+        let mut own_totals = Totals::new(owners, indexers, &weights);
+        let indexer_count = own_totals.0.len();
+        let mean = weights.iter().sum::<f64>() / indexer_count.max(1) as f64;
+        // A light indexer would otherwise become the standby of a shard of every domain.
+        own_totals.0.values_mut().for_each(|total| *total = total.max(mean));
+        let find_domain = |id: NodeId| {
+            let zone = *zones.get(&id)?;
+            let zone_count = own_totals.0.keys().filter(|id| zones[id] == zone).count();
+            Some((zone, (zone_count.max(1) > indexer_count - zone_count).then_some(id)))
+        };
+        let domains: BTreeMap<_, _> = zones.keys().filter_map(|&id| Some((id, find_domain(id)?))).collect();
+        let mut shard_counts = BTreeMap::<NodeId, usize>::new();
+        self.standbys.values().for_each(|id| *shard_counts.entry(*id).or_default() += 1);
+        let mut shards = Vec::from_iter(0..owners.len());
+        shards.sort_by_key(|&index| std::cmp::Reverse(weights[index] as u64));
+        let mut totals_by_domain = BTreeMap::new();
+        for index in shards {
+            let Some(&domain) = owners[index].and_then(|owner| domains.get(&owner)) else { continue };
+            let totals = totals_by_domain.entry(domain).or_insert_with(|| {
+                let others = own_totals.0.iter().filter(|(id, _)| domains[id] != domain);
+                Totals(others.map(|(id, total)| (*id, *total)).collect())
+            });
+            let shard = ShardId(index as u16);
+            // Neither a standby's ejection nor unfinished balancing is worth new copies.
+            let is_kept = |id: &NodeId| match totals.measure_gap(*id) {
+                Some(gap) => gap <= MAX_STANDBY_GAP * mean || self.goal.is_some(),
+                None => indexers.iter().any(|indexer| {
+                    indexer.member.id == *id && indexer.can_keep_shards() && domains[id] != domain
+                }),
+            };
+            if !self.standbys.get(&shard).is_some_and(is_kept) {
+                let min_total = totals.0.values().copied().fold(f64::MAX, f64::min);
+                let candidates =
+                    totals.0.iter().filter(|(_, total)| **total - min_total <= MAX_STANDBY_GAP / 2.0 * mean);
+                let Some((&id, _)) = candidates.min_by_key(|(id, _)| shard_counts.get(id).copied()) else {
+                    continue;
+                };
+                *shard_counts.entry(id).or_default() += 1;
+                if let Some(previous_id) = self.standbys.insert(shard, id) {
+                    shard_counts.entry(previous_id).and_modify(|count| *count -= 1);
+                }
+            }
+            totals.add_weight(self.standbys.get(&shard).copied(), weights[index]);
+        }
+    }
+
+    /// The standby of shard `index`, unless it is no candidate of `totals`, or much heavier than another.
+    fn find_standby(&self, index: usize, totals: &Totals) -> Option<NodeId> {
+        let mean = totals.0.values().sum::<f64>() / totals.0.len() as f64;
+        let standby = *self.standbys.get(&ShardId(index as u16))?;
+        (totals.measure_gap(standby)? <= MAX_SUCCESSOR_GAP * mean).then_some(standby)
     }
 
     /// Assigns the shards whose owner is gone, draining or isolated.
@@ -218,7 +293,7 @@ impl ShardPlacer {
         entries.map(|(index, _)| ShardId(*index as u16)).collect()
     }
 
-    /// For each shard whose owner is not an eligible one of `indexers`, heaviest first, the lightest indexer.
+    /// For each shard whose owner is not an eligible one of `indexers`, heaviest first, its standby or the lightest indexer.
     fn choose_new_owners(
         &self,
         owners: &[Option<NodeId>],
@@ -254,14 +329,14 @@ impl ShardPlacer {
                 let (id, total) = neighbors.min_by(|left, right| left.1.total_cmp(right.1))?;
                 (total + weights[*index] <= max_total).then_some(*id)
             });
-            *owner = owner.or(neighbor).or(totals.find_lightest());
+            *owner = owner.or(neighbor).or(self.find_standby(*index, &totals)).or(totals.find_lightest());
             totals.add_weight(*owner, weights[*index]);
         }
         orphans
     }
 
     /// Called once per sample while the ejected `outlier` stays slow. If it is stalling, it sheds all shards at once.
-    /// Otherwise it sheds one per step, and its heaviest last.
+    /// Otherwise it sheds one per step, its heaviest last, and only to an indexer that has the capacity for it.
     pub fn shed_shards(
         &mut self,
         owners: &mut [Option<NodeId>],
@@ -275,6 +350,23 @@ impl ShardPlacer {
         for indexer in indexers.iter().filter(|indexer| indexer.is_recent_outlier) {
             totals.0.remove(&indexer.member.id);
         }
+        // CPU per weight, as the whole tier spends it. An idle indexer has no such figure of its own.
+        let cpu_per_weight = indexers.iter().map(|indexer| f64::from(indexer.cpu_utilization)).sum::<f64>()
+            / weights.iter().sum::<f64>();
+        let is_overloaded =
+            |indexer: &IndexerLoad| indexer.is_refusing || indexer.queue_pressure > BUSY_UTILIZATION;
+        // An outlier that only adds latency is better than a busy target.
+        let max_utilization =
+            if is_overloaded(outlier) { MAX_REMAINING_UTILIZATION } else { BUSY_UTILIZATION };
+        let has_capacity = |id: NodeId, total: f64| {
+            indexers.iter().find(|indexer| indexer.member.id == id).is_some_and(|indexer| {
+                let served_weight: f64 =
+                    indexer.shards.iter().filter_map(|load| weights.get(usize::from(load.shard.0))).sum();
+                let utilization =
+                    f64::from(indexer.cpu_utilization) + (total - served_weight) * cpu_per_weight;
+                !is_overloaded(indexer) && utilization <= f64::from(max_utilization)
+            })
+        };
         let heavy_weight = HEAVY_SHARD_RATIO * weights.iter().sum::<f64>() / weights.len() as f64;
         self.heavy_shed_times.retain(|_, time| now - *time < HEAVY_SHED_INTERVAL);
         let mut shards: Vec<_> = (0..owners.len())
@@ -288,7 +380,13 @@ impl ShardPlacer {
             shards = shards.get(1).or(shards.first()).filter(|_| is_due).into_iter().copied().collect();
         }
         for index in shards {
-            let Some(target) = totals.find_lightest() else { return };
+            let mut candidates = Totals(totals.0.clone());
+            if !outlier.is_stalling() {
+                candidates.0.retain(|id, total| has_capacity(*id, *total + weights[index]));
+            }
+            let Some(target) = self.find_standby(index, &candidates).or(candidates.find_lightest()) else {
+                return;
+            };
             totals.add_weight(Some(target), weights[index]);
             (owners[index], self.change_time) = (Some(target), now);
             self.displacement_times.insert(index, now);
@@ -400,6 +498,93 @@ fn find_move(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Indexer `id` is in zone `id % zone_count`, and owns the shards whose remainder by `indexer_count` is `id`.
+    struct Tier {
+        members: Vec<Member>,
+        loads: Vec<Vec<ShardLoad>>,
+        owners: Vec<Option<NodeId>>,
+    }
+
+    impl Tier {
+        fn new(indexer_count: u64, zone_count: u64, get_rate: fn(u64) -> u64) -> Self {
+            let create_member = |id: u64| Member {
+                zone: Zone::new(&(id % zone_count).to_string()),
+                ..Member::new(NodeId(id), crate::Role::Indexer, crate::Address::new(format!("node-{id}")))
+            };
+            let create_load =
+                |shard| ShardLoad { shard: ShardId(shard as u16), bytes_per_second: get_rate(shard) };
+            let list_loads = |id| (0..8).map(|row| create_load(row * indexer_count + id)).collect();
+            Self {
+                members: (0..indexer_count).map(create_member).collect(),
+                loads: (0..indexer_count).map(list_loads).collect(),
+                owners: (0..8 * indexer_count).map(|shard| Some(NodeId(shard % indexer_count))).collect(),
+            }
+        }
+
+        fn list_indexers(&self, cpu_utilization: f32) -> Vec<IndexerLoad<'_>> {
+            let members = self.members.iter().zip(&self.loads);
+            Vec::from_iter(members.map(|(member, shards)| IndexerLoad {
+                member,
+                cpu_utilization,
+                queue_pressure: 0.0,
+                is_refusing: false,
+                ejection_cause: None,
+                is_recent_outlier: false,
+                was_ejected: false,
+                shards,
+            }))
+        }
+    }
+
+    #[test]
+    fn new_leader_gives_the_shards_of_a_failed_domain_to_their_standbys_and_spreads_their_load() {
+        let get_rate = |shard| 1_000_000 + shard * 7_919 % 13 * 200_000;
+        for (indexer_count, zone_count) in [(6, 3), (6, 1), (60, 3), (60, 1)] {
+            let (tier, mut placer) = (Tier::new(indexer_count, zone_count, get_rate), ShardPlacer::default());
+            let mut indexers = tier.list_indexers(0.5);
+            placer.sample_load(&tier.owners, &indexers);
+            placer.plan_standbys(&tier.owners, &indexers);
+            let standbys = placer.standbys.clone();
+            placer.plan_standbys(&tier.owners, &indexers);
+            assert_eq!(placer.standbys, standbys);
+            assert!(
+                (0..indexer_count)
+                    .all(|id| standbys.values().filter(|standby| standby.0 == id).count() <= 16)
+            );
+
+            let domain_count = if zone_count > 1 { zone_count } else { indexer_count };
+            indexers.retain(|indexer| indexer.member.id.0 % domain_count != 0);
+            let (mut owners, weights) = (tier.owners.clone(), placer.compute_weights(tier.owners.len()));
+            let next_placer = ShardPlacer { standbys: standbys.clone(), ..ShardPlacer::default() };
+            for (index, owner) in next_placer.choose_new_owners(&tier.owners, &indexers) {
+                assert_eq!(owner, Some(standbys[&ShardId(index as u16)]));
+                owners[index] = owner;
+            }
+            let totals = Totals::new(&owners, &indexers, &weights);
+            let max_total = OVERLOADED_RATIO * weights.iter().sum::<f64>() / indexers.len() as f64;
+            assert!(totals.0.values().all(|total| *total < max_total), "{:?}", totals.0);
+        }
+    }
+
+    #[test]
+    fn backlogged_indexer_sheds_only_to_indexers_with_capacity() {
+        for (cpu_utilization, is_refusing, are_others_refusing, expected_count) in
+            [(0.5, false, false, 1), (0.7, false, false, 0), (0.7, true, false, 1), (0.5, true, true, 0)]
+        {
+            let (mut tier, mut placer) = (Tier::new(6, 3, |_| 1_000_000), ShardPlacer::default());
+            tier.members[0].quarantine = Some(crate::QuarantineCause::Slow);
+            let (mut owners, mut indexers) = (tier.owners.clone(), tier.list_indexers(cpu_utilization));
+            indexers.iter_mut().for_each(|indexer| indexer.is_refusing = are_others_refusing);
+            (indexers[0].is_refusing, indexers[0].ejection_cause) =
+                (is_refusing, Some(EjectionCause::Backlog));
+            placer.shed_shards(&mut owners, &indexers, &indexers[0], MonotonicTime(STEP_INTERVAL));
+            assert_eq!(
+                owners.iter().zip(&tier.owners).filter(|(new, old)| new != old).count(),
+                expected_count
+            );
+        }
+    }
 
     /// After a restart of the whole cluster, the first indexer to join is assigned every shard.
     #[test]

@@ -1,6 +1,7 @@
 //! Loads the id hashes that a new owner keeps in memory. `journal/id-lookup.md` has the measurements.
 //!
 //! Invariant: besides the hashes, a node holds at most `MAX_PENDING_BYTES` of their large chunks, and caches none.
+//! The same limit applies to the parts that it reads from its disk.
 
 use std::ops::Range;
 
@@ -15,6 +16,16 @@ use super::{CONCURRENT_READ_COUNT, SegmentStorage};
 pub(super) const MAX_PENDING_BYTES: u32 = 20 << 20;
 /// Smaller reads never wait for a large index's.
 const MIN_COUNTED_BYTES: u32 = 32 << 10;
+
+/// A standby caches a segment's sorted hashes in parts of this length.
+pub(crate) const HASHES_PER_PART: usize = 1 << 17;
+/// The cache holds those parts as bytes of their segment from this offset on, which no segment reaches.
+const FIRST_PART_OFFSET: u64 = 1 << 48;
+
+pub(crate) fn locate_hash_part(number: u32, byte_count: usize) -> ChunkRange {
+    let offset = FIRST_PART_OFFSET + u64::from(number) * (HASHES_PER_PART * size_of::<u64>()) as u64;
+    ChunkRange { offset, length: byte_count as u32 }
+}
 
 type Chunks = HashMap<ChunkRange, bytes::Bytes>;
 
@@ -39,8 +50,30 @@ fn plan_reads(reader: &SegmentReader) -> Vec<(Range<usize>, u32)> {
 }
 
 impl SegmentStorage {
+    /// The sorted hashes that this node has copied as a standby, if the cache has all of them.
+    pub(super) async fn read_copied_hashes(&self, entry: &SegmentEntry) -> Option<Vec<u64>> {
+        let (segment, id_count) = (entry.summary.id, entry.summary.client_id_count as usize);
+        let locate_part = |(number, start): (u32, usize)| {
+            locate_hash_part(number, HASHES_PER_PART.min(id_count - start) * size_of::<u64>())
+        };
+        let parts: Vec<_> = (0..).zip((0..id_count).step_by(HASHES_PER_PART)).map(locate_part).collect();
+        if !parts.iter().all(|&part| self.cache.is_on_disk(segment, part)) {
+            return None;
+        }
+        let mut hashes = Vec::with_capacity(id_count);
+        for part in parts {
+            let _permits = self.copied_hash_permits.acquire_many(part.length).await;
+            let bytes = self.cache.get_from_disk(segment, part).await?;
+            hashes.extend(bytes.as_chunks().0.iter().map(|&hash| u64::from_le_bytes(hash)));
+        }
+        Some(hashes)
+    }
+
     /// [`Self::read_id_hashes`] for a caller that keeps the result.
     pub(crate) async fn load_id_hashes(&self, entry: &SegmentEntry) -> Result<Vec<u64>> {
+        if let Some(hashes) = self.read_copied_hashes(entry).await {
+            return Ok(hashes);
+        }
         let reader = &self.open_reader(entry).await?;
         let read_groups = |(groups, byte_count): (Range<usize>, u32)| async move {
             let _permits = match byte_count {

@@ -26,6 +26,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+pub(crate) use self::id_hashes::{HASHES_PER_PART, locate_hash_part};
 use self::pacer::Pacer;
 pub(crate) use self::resident::PendingUpload;
 use self::resident::ResidentSegments;
@@ -79,6 +80,8 @@ pub(crate) struct SegmentStorage {
     sampling_permits: Semaphore,
     /// One per byte of the large chunks of id hashes that are being loaded.
     id_load_permits: Semaphore,
+    /// The same for reads of a standby's copies, which must not wait for the store.
+    copied_hash_permits: Semaphore,
     lookup_permits: [Semaphore; layout::DATA_PREFIX_COUNT as usize],
 }
 
@@ -144,8 +147,13 @@ impl SegmentStorage {
             background_permits: Semaphore::new(MAX_BACKGROUND_READ_COUNT),
             sampling_permits: Semaphore::new(MAX_SAMPLED_SEGMENT_COUNT),
             id_load_permits: Semaphore::new(id_hashes::MAX_PENDING_BYTES as usize),
+            copied_hash_permits: Semaphore::new(id_hashes::MAX_PENDING_BYTES as usize),
             lookup_permits: std::array::from_fn(|_| Semaphore::new(MAX_LOOKUP_READ_COUNT)),
         }
+    }
+
+    pub(crate) fn is_congested(&self) -> bool {
+        self.is_congested.load(Ordering::Relaxed)
     }
 
     pub(crate) fn set_previous_owner(&self, shard: ShardId, address: Option<Address>) {
@@ -303,7 +311,7 @@ impl SegmentStorage {
 
     async fn read_background_part(&self, item: StoredItem, part: ChunkRange) -> Result<Bytes> {
         if u64::from(part.length) >= MIN_PACED_READ_BYTES {
-            let slowdown = if self.is_congested.load(Ordering::Relaxed) { CONGESTION_SLOWDOWN } else { 1 };
+            let slowdown = if self.is_congested() { CONGESTION_SLOWDOWN } else { 1 };
             let (cost, now) = (u64::from(part.length) * slowdown, self.environment.get_monotonic_time());
             let delay = self.background_pacer.lock().charge_bytes(cost, now);
             self.environment.sleep(delay).await;
@@ -331,6 +339,9 @@ impl SegmentStorage {
     }
 
     pub(crate) async fn read_id_hashes(&self, entry: &SegmentEntry) -> Result<Vec<u64>> {
+        if let Some(hashes) = self.read_copied_hashes(entry).await {
+            return Ok(hashes);
+        }
         self.open_segment(entry).await?.run_read(|reader, source| reader.read_client_id_hashes(source)).await
     }
 

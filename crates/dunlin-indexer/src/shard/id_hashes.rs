@@ -20,7 +20,7 @@ use super::progress::BatchDeadline;
 use crate::format::entry::Segment;
 use crate::node::Node;
 use crate::segment_storage::PinnedSegment;
-use crate::state::id_filter::{BYTES_PER_ID, IdFilter, IdHashes};
+use crate::state::id_filter::{BYTES_PER_ID, IdFilter, IdHashes, MAX_INLINE_BUILD_COUNT};
 use crate::state::id_window::IdWindow;
 use crate::state::index::Index;
 use crate::state::lookup::IdScan;
@@ -30,6 +30,8 @@ pub(crate) const MAX_READ_ID_COUNT: u32 = 8 << 20;
 const CONCURRENT_SEGMENT_COUNT: usize = 256;
 /// Sorting this many hashes takes under a millisecond, less than waiting for a pool thread.
 const MAX_INLINE_SORT_COUNT: u32 = 32_768;
+/// The pool's share for sorts and filter builds, so that a replay or a view never queues behind them.
+const ID_TENANT: u64 = 2;
 /// Of the memory budget. Eviction stops at the higher one, so what it evicts is not loaded again at once.
 const LOAD_FRACTION: f64 = 0.9;
 const EVICTION_FRACTION: f64 = 0.95;
@@ -150,9 +152,10 @@ impl Node {
             drop(reservation);
             Some(Arc::new(IdHashes::new(hashes, &counter)))
         };
-        match id_count <= MAX_INLINE_SORT_COUNT {
+        // One task loads hundreds of segments, and would sort them all before it yields.
+        match id_count <= MAX_INLINE_SORT_COUNT / 16 {
             true => Ok(sort_hashes()),
-            false => self.environment.run_on_cpu_pool(CpuPriority::Foreground, sort_hashes).await,
+            false => self.environment.run_tenant_job(CpuPriority::Foreground, ID_TENANT, sort_hashes).await,
         }
     }
 
@@ -229,7 +232,8 @@ impl Node {
 
 impl Shard {
     /// The windows that apply to `batch`. Every operation but `create` needs its document wherever it is.
-    pub(super) fn list_id_windows(&self, batch: &WriteBatch) -> HashMap<IndexUuid, IdWindow> {
+    /// Also starts the builds of the filters that the batch uses.
+    pub(super) fn list_id_windows(self: &Arc<Self>, batch: &WriteBatch) -> HashMap<IndexUuid, IdWindow> {
         let (mut windows, operations) = (HashMap::default(), &batch.operations);
         if operations.iter().all(|operation| operation.id.is_empty()) {
             return windows;
@@ -237,6 +241,7 @@ impl Shard {
         let (mut state, mut exact_cost) = (self.state.lock(), 0);
         for (batch_index, uuid) in (0..).zip(batch.indexes.iter().map(|index| index.uuid)) {
             let Some(index) = state.indexes.get_mut(&uuid) else { continue };
+            self.start_id_filter_build(index);
             let Some(mut window) = self.node.find_id_window(index) else { continue };
             let operations = operations
                 .iter()
@@ -353,34 +358,58 @@ impl Shard {
         }
     }
 
-    /// Builds a large filter on the pool, since every I/O thread would soon wait for the shard's lock.
     async fn attach_loaded_hashes(
         &self,
         uuid: IndexUuid,
-        mut loaded: Vec<(SegmentId, Arc<IdHashes>)>,
+        loaded: Vec<(SegmentId, Arc<IdHashes>)>,
     ) -> Result<()> {
         {
             let mut state = self.state.lock();
             let Some(index) = state.indexes.get_mut(&uuid) else { return Ok(()) };
             let id_count: usize = loaded.iter().map(|(_, hashes)| hashes.count_ids()).sum();
-            if id_count <= (MAX_INLINE_SORT_COUNT as usize).max(index.id_filter.get_id_count() / 16) {
+            if id_count <= MAX_INLINE_BUILD_COUNT.max(index.id_filter.get_id_count() / 16) {
                 loaded.into_iter().for_each(|(id, hashes)| index.attach_id_hashes(id, hashes));
                 return Ok(());
             }
-            loaded.extend(
-                index
-                    .segments
-                    .iter()
-                    .filter_map(|live| Some((live.segment.get_id(), live.id_hashes.clone()?))),
-            );
+        }
+        self.build_id_filter(uuid, loaded).await
+    }
+
+    /// Attaches `loaded` with a new filter. It is built on the pool, since every I/O thread would soon wait for the
+    /// shard's lock, and the node's heartbeats with them.
+    async fn build_id_filter(
+        &self,
+        uuid: IndexUuid,
+        mut loaded: Vec<(SegmentId, Arc<IdHashes>)>,
+    ) -> Result<()> {
+        if let Some(index) = self.state.lock().indexes.get(&uuid) {
+            let segments = index.segments.iter();
+            loaded.extend(segments.filter_map(|live| Some((live.segment.get_id(), live.id_hashes.clone()?))));
         }
         let build_filter = move || (IdFilter::build(loaded.iter().map(|(_, hashes)| &**hashes)), loaded);
         let (filter, loaded) =
-            self.node.environment.run_on_cpu_pool(CpuPriority::Foreground, build_filter).await?;
+            self.node.environment.run_tenant_job(CpuPriority::Foreground, ID_TENANT, build_filter).await?;
+        self.node.metrics.id_filter_builds.inc();
         if let Some(index) = self.state.lock().indexes.get_mut(&uuid) {
             index.replace_id_filter(filter, loaded.into_iter().collect());
         }
         Ok(())
+    }
+
+    /// Writes use the old filter meanwhile.
+    fn start_id_filter_build(self: &Arc<Self>, index: &mut Index) {
+        if !index.needs_id_filter_build || std::mem::replace(&mut index.is_building_id_filter, true) {
+            return;
+        }
+        let (shard, uuid) = (self.clone(), index.uuid);
+        self.node.environment.spawn_task(async move {
+            if let Err(error) = shard.build_id_filter(uuid, Vec::new()).await {
+                shard.node.report_error("building an id filter", &error);
+            }
+            if let Some(index) = shard.state.lock().indexes.get_mut(&uuid) {
+                index.is_building_id_filter = false;
+            }
+        });
     }
 
     /// Returns those of `hashes` that the segment holds, and all its hashes if there is memory for them.

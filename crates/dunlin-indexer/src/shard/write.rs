@@ -286,7 +286,7 @@ impl Shard {
     }
 
     /// Also returns the index of the batch's first update.
-    async fn prepare_lookups(&self, batch: &WriteBatch) -> Result<(Lookups, Option<IndexUuid>)> {
+    async fn prepare_lookups(self: &Arc<Self>, batch: &WriteBatch) -> Result<(Lookups, Option<IndexUuid>)> {
         if batch.operations.iter().any(|operation| !operation.id.is_empty()) {
             self.wait_for_history().await?;
         }

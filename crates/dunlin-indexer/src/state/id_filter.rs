@@ -10,6 +10,8 @@ pub(crate) const BYTES_PER_ID: usize = 11;
 /// A full filter has 10.7 bits per id, and about 2% false positives.
 const IDS_PER_WORD: usize = 6;
 
+/// Building a filter of this many ids takes under a millisecond.
+pub(crate) const MAX_INLINE_BUILD_COUNT: usize = 32_768;
 /// A build fills this many words from all segments before the next ones, so that they stay in the CPU cache.
 const BUILD_BLOCK_WORD_COUNT: usize = 32 << 10;
 
@@ -31,6 +33,10 @@ impl IdHashes {
 
     pub(crate) fn count_ids(&self) -> usize {
         self.sorted_hashes.len()
+    }
+
+    pub(crate) fn get_sorted_hashes(&self) -> &[u64] {
+        &self.sorted_hashes
     }
 
     pub(crate) fn contains_hash(&self, hash: u64) -> bool {
@@ -82,17 +88,14 @@ impl IdFilter {
         (word_index, (0..5).fold(0, |bits, index| bits | 1 << (hash >> (6 * index) & 63)))
     }
 
-    /// Returns false, and adds nothing, if `hashes` exceed the capacity.
+    /// Returns false if the filter now exceeds its capacity, and so has more false positives.
     pub(crate) fn add_hashes(&mut self, hashes: &IdHashes) -> bool {
-        if self.id_count + hashes.sorted_hashes.len() > self.words.len() * IDS_PER_WORD {
-            return false;
-        }
         self.id_count += hashes.sorted_hashes.len();
         for &hash in &hashes.sorted_hashes {
             let (word_index, bits) = self.locate_bits(hash);
-            self.words[word_index] |= bits;
+            self.words.get_mut(word_index).into_iter().for_each(|word| *word |= bits);
         }
-        true
+        self.id_count <= self.words.len() * IDS_PER_WORD
     }
 
     pub(crate) fn get_id_count(&self) -> usize {
@@ -101,7 +104,7 @@ impl IdFilter {
 
     pub(crate) fn may_contain(&self, hash: u64) -> bool {
         let (word_index, bits) = self.locate_bits(hash);
-        self.words.get(word_index).is_some_and(|word| word & bits == bits)
+        self.words.get(word_index).map_or(self.id_count > 0, |word| word & bits == bits)
     }
 }
 
@@ -143,10 +146,13 @@ mod tests {
         let (first, second, absent) = (create_hashes(), create_hashes(), create_hashes());
         let mut filter = IdFilter::build([&first].into_iter());
         assert!(filter.add_hashes(&second));
-        assert!(!filter.add_hashes(&absent));
         assert!(
             first.sorted_hashes.iter().chain(&second.sorted_hashes).all(|&hash| filter.may_contain(hash))
         );
         assert!(absent.sorted_hashes.iter().filter(|&&hash| filter.may_contain(hash)).count() < 900);
+        for mut filter in [filter, IdFilter::default()] {
+            assert!(!filter.add_hashes(&absent));
+            assert!(absent.sorted_hashes.iter().all(|&hash| filter.may_contain(hash)));
+        }
     }
 }

@@ -12,7 +12,7 @@ use dunlin_protocol::{IndexStatistics, ObjectId};
 use dunlin_schema::FirstValues;
 
 use super::first_values::TableStatus;
-use super::id_filter::{IdFilter, IdHashes};
+use super::id_filter::{IdFilter, IdHashes, MAX_INLINE_BUILD_COUNT};
 use super::views::ListChange;
 use crate::accounting::{Reservation, WriteRate};
 use crate::format::entry::{IndexSettings, Segment};
@@ -218,6 +218,9 @@ pub(crate) struct Index {
     pub first_values: FirstValues,
     pub table: TableStatus,
     pub id_filter: IdFilter,
+    /// `id_filter` is correct, but too small or too large for its ids, and too large to build under the shard's lock.
+    pub needs_id_filter_build: bool,
+    pub is_building_id_filter: bool,
     pub last_lookup_time: MonotonicTime,
     /// When a batch last needed the ids outside the id window.
     pub last_exact_write_time: Option<MonotonicTime>,
@@ -246,6 +249,8 @@ impl Index {
             first_values: FirstValues::default(),
             table: TableStatus::default(),
             id_filter: IdFilter::default(),
+            needs_id_filter_build: false,
+            is_building_id_filter: false,
             last_exact_write_time: None,
             last_lookup_time: MonotonicTime::default(),
             write_rate: WriteRate::default(),
@@ -319,7 +324,7 @@ impl Index {
         let Some(live) = self.get_segment_mut(id).filter(|live| live.id_hashes.is_none()) else { return };
         live.id_hashes = Some(hashes.clone());
         if !self.id_filter.add_hashes(&hashes) {
-            self.rebuild_id_filter();
+            self.request_id_filter_build();
         }
     }
 
@@ -337,21 +342,26 @@ impl Index {
                 (None, None) => {}
             }
         }
-        self.id_filter = filter;
+        (self.id_filter, self.needs_id_filter_build) = (filter, false);
         if !is_complete {
-            self.rebuild_id_filter();
+            self.request_id_filter_build();
         }
     }
 
     pub(crate) fn detach_id_hashes(&mut self, id: SegmentId) {
         self.get_segment_mut(id).into_iter().for_each(|live| live.id_hashes = None);
         if self.id_filter.get_id_count() as u64 > 2 * (self.count_client_ids() - self.count_unloaded_ids()) {
-            self.rebuild_id_filter();
+            self.request_id_filter_build();
         }
     }
 
-    fn rebuild_id_filter(&mut self) {
-        self.id_filter = IdFilter::build(self.segments.iter().filter_map(|live| live.id_hashes.as_deref()));
+    fn request_id_filter_build(&mut self) {
+        let hashes = self.segments.iter().filter_map(|live| live.id_hashes.as_deref());
+        self.needs_id_filter_build =
+            hashes.clone().map(IdHashes::count_ids).sum::<usize>() > MAX_INLINE_BUILD_COUNT;
+        if !self.needs_id_filter_build {
+            self.id_filter = IdFilter::build(hashes);
+        }
     }
 
     /// In segments, deleted rows included.
@@ -368,7 +378,7 @@ impl Index {
     }
 
     pub(crate) fn unload_id_hashes(&mut self) {
-        self.id_filter = IdFilter::default();
+        (self.id_filter, self.needs_id_filter_build) = (IdFilter::default(), false);
         self.segments.iter_mut().for_each(|live| live.id_hashes = None);
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use dunlin_core::ErrorKind;
+use dunlin_core::{ErrorKind, NodeId, ShardId};
 use dunlin_indexer::IndexerConfig;
 use dunlin_protocol::{
     Action, BatchIndex, IndexMetadata, ViewRequirement, WriteBatch, WriteCondition, WriteEffect,
@@ -303,4 +303,51 @@ async fn batch_for_many_scanned_indexes_resolves_while_their_segments_change() {
         }
     };
     futures::join!(join_all(add_segments), write_all_indexes);
+}
+
+/// A segment of 140,000 ids has two parts.
+#[tokio::test(start_paused = true)]
+async fn standby_decides_new_ids_without_reading_their_hashes_from_the_store() {
+    let config = IndexerConfig { history_age: IndexerConfig::default().history_age, ..create_short_config() };
+    let (cluster, index) = (start_cluster(40, config).await, create_index(1, 1));
+    cluster.write_documents(&index, &create_puts(40_000..180_000)).await;
+    let number = cluster.start_node().await;
+    cluster.change_state(|state| _ = state.shard_standbys.insert(ShardId(1), NodeId(number as u64 + 1)));
+    cluster.sleep_seconds(15.0).await;
+    let node = cluster.get_node(number);
+    assert_eq!(node.get_metric("standby_id_bytes_total"), 8 * 180_000);
+    cluster.kill_node(0);
+    cluster.assign_all_shards(number);
+    let outcomes = cluster.write_documents(&index, &create_puts(180_000..181_000)).await;
+    assert!(outcomes.into_iter().all(|outcome| outcome.unwrap().effect == WriteEffect::Created));
+    let requests = node.backend.take_requests();
+    let reads = requests.iter().filter(|(method, key)| *method == Method::Get && key.starts_with("data-"));
+    assert!(reads.clone().count() < 20, "{:?}", Vec::from_iter(reads));
+    let stored_ids = (0..180_000).step_by(997).map(|number| create_insert(&format!("id-{number}"), "{}"));
+    assert_conflicts(&cluster, &index, &Vec::from_iter(stored_ids)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_loads_no_hashes_of_an_index_whose_writes_no_longer_have_ids() {
+    let (cluster, index) = (start_cluster(3, create_short_config()).await, create_index(1, 1));
+    cluster.sleep_seconds(120.0).await;
+    cluster.write_documents(&index, &create_lines(0..10)).await;
+    cluster.sleep_seconds(10.0).await;
+    let node = cluster.get_node(cluster.restart_all_nodes().await);
+    cluster.sleep_seconds(5.0).await;
+    assert_eq!(node.get_metric("id_hash_bytes"), 0);
+    assert_conflicts(&cluster, &index, &[create_insert("id-5", "{}")]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_id_filter_is_rebuilt_on_the_pool_and_misses_no_id_meanwhile() {
+    let (cluster, index) = (start_cluster(1, create_short_config()).await, create_index(1, 1));
+    for start in [1_000, 41_000, 81_000] {
+        cluster.write_documents(&index, &create_puts(start..start + 40_000)).await;
+        cluster.sleep_seconds(5.0).await;
+        let stored_ids = [0, start].map(|number| create_insert(&format!("id-{number}"), "{}"));
+        assert_conflicts(&cluster, &index, &stored_ids).await;
+    }
+    cluster.sleep_seconds(1.0).await;
+    assert_eq!(cluster.get_node(0).get_metric("id_filter_builds_total"), 2);
 }

@@ -43,6 +43,8 @@ pub struct HeartbeatHistory {
     pub has_refused_connection: bool,
     /// The leader's last handshake with the member during a silence.
     pub handshake_time: Option<ObservedTime>,
+    /// Of a failed indexer: whether its own load or a takeover may have caused its silence.
+    pub was_removed_under_load: bool,
     is_pinged: bool,
     /// `None` unless `is_pinged`, and the last ping took at most `MAX_PING_DURATION`.
     ping_response_time: Option<MonotonicTime>,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use dunlin_core::{MonotonicTime, NodeId};
 
 use super::clock::{MAX_RECONNECTION_DURATION, ObservationClock};
-use super::heartbeats::{HeartbeatHistory, MAX_STEADY_TIMEOUT};
+use super::heartbeats::{HeartbeatHistory, MAX_STEADY_TIMEOUT, MAX_TIMEOUT};
 use super::links::LinkFailures;
 use super::outliers::OutlierHistory;
 use super::store_access::{SharedStoreFailures, StoreObservations};
@@ -101,6 +101,8 @@ pub struct Observations {
     pub(super) shared_gap: Duration,
     /// The last removal of an indexer that was not draining.
     pub(super) takeover_time: MonotonicTime,
+    /// The last return of an indexer that was removed while it was merely busy.
+    pub(super) false_failover_time: Option<MonotonicTime>,
     /// The last removal of a searcher that was not draining, or start of a searcher's quarantine.
     pub(super) searcher_loss_time: MonotonicTime,
     /// The last pause of an indexer that ended within its raised timeout.
@@ -126,6 +128,7 @@ impl Observations {
             shared_store_failures: SharedStoreFailures::default(),
             shared_gap: Duration::ZERO,
             takeover_time: MonotonicTime::default(),
+            false_failover_time: None,
             searcher_loss_time: MonotonicTime::default(),
             short_pause_time: None,
             probe_round: Default::default(),
@@ -254,6 +257,7 @@ impl Observations {
             self.clock.stop_after_gap(now - row.heartbeats.arrival_time, now);
         }
         self.detect_short_pause(member.id, now);
+        self.detect_false_failover(member.id, now);
         let row = self.add_member(&member, now);
         // A relay's batches delay heartbeats.
         let is_direct = std::mem::replace(&mut row.relay, relay).or(relay).is_none();
@@ -309,10 +313,19 @@ impl Observations {
         }
     }
 
+    fn detect_false_failover(&mut self, id: NodeId, now: MonotonicTime) {
+        if self.failed_workers.iter().any(|(worker, history)| {
+            worker.id == id && history.was_removed_under_load && now - history.arrival_time <= 2 * MAX_TIMEOUT
+        }) {
+            self.false_failover_time = Some(now);
+        }
+    }
+
     pub fn remove_member(&mut self, id: NodeId) {
-        let Some(MemberObservations { member, heartbeats, health, .. }) = self.members.remove(&id) else {
+        let Some(MemberObservations { member, mut heartbeats, health, .. }) = self.members.remove(&id) else {
             return;
         };
+        heartbeats.was_removed_under_load = member.role == Role::Indexer && self.is_under_load(&heartbeats);
         match member.role {
             _ if member.status == crate::MemberStatus::Draining => {}
             Role::Indexer => self.takeover_time = self.get_tick_time(),

@@ -17,7 +17,7 @@ const IDLE_UTILIZATION: f32 = 0.3;
 /// An indexer also counts as idle at its tier's median utilization, up to this.
 const MAX_IDLE_UTILIZATION: f32 = 0.45;
 /// The highest mean CPU utilization that an ejection may leave to the other members.
-const MAX_REMAINING_UTILIZATION: f32 = 0.9;
+pub const MAX_REMAINING_UTILIZATION: f32 = 0.9;
 /// A member is confirmed as an outlier if it was one in the last sample, and in this many of the last 8.
 const CONFIRMATION_SAMPLE_COUNT: u32 = 5;
 /// An indexer is also confirmed after this many consecutive stalls, since its shards have no other server and their
@@ -137,9 +137,9 @@ impl OutlierHistory {
         })
     }
 
-    /// Whether the member was an outlier in one of the last two samples, confirmed or not.
+    /// Whether the member was an outlier in one of the last two samples, confirmed or not, also by its timer lag.
     pub fn is_recent_outlier(&self) -> bool {
-        self.outlier_bits & 0b11 != 0
+        (self.outlier_bits | self.persistent_bits as u8) & 0b11 != 0
     }
 
     pub fn describe_last_sample(&self) -> Option<String> {

@@ -26,6 +26,8 @@ use crate::{ClusterState, Role, Zone};
 const SUSPICION_FRACTION: f64 = 0.42;
 /// For this long after a failure, the members of its role that outlived it get twice the timeout.
 const TAKEOVER_PERIOD: Duration = Duration::from_secs(8);
+/// For this long after the return of an indexer that was removed under load, others under load get `MAX_TIMEOUT`.
+const CASCADE_PERIOD: Duration = Duration::from_secs(60);
 /// When this many members outside the failed zone are silent, and over one in this many, congestion is likelier than
 /// failure. Removing them would add updates and snapshots to it, so they get `MAX_TIMEOUT`.
 const MASS_SILENCE_RATIO: usize = 20;
@@ -39,7 +41,17 @@ fn is_taking_over(history: &HeartbeatHistory, loss_time: MonotonicTime) -> bool 
 }
 
 impl Observations {
+    /// Whether the indexer was late or busy before its last heartbeat, or may have been taking over.
+    pub(super) fn is_under_load(&self, history: &HeartbeatHistory) -> bool {
+        history.has_heartbeat && !history.is_steady() || is_taking_over(history, self.takeover_time)
+    }
+
     pub(super) fn compute_min_timeout(&self, history: &HeartbeatHistory) -> Duration {
+        let may_cascade =
+            self.false_failover_time.is_some_and(|time| self.get_tick_time() - time < CASCADE_PERIOD);
+        if may_cascade && self.is_under_load(history) {
+            return MAX_TIMEOUT;
+        }
         Role::Indexer.get_silence_timeout() * (1 + u32::from(is_taking_over(history, self.takeover_time)))
     }
 

@@ -398,3 +398,19 @@ fn last_ready_member_returns_although_it_is_slow() {
     tier.requests[1].member.status = crate::MemberStatus::Draining;
     assert_eq!(tier.run_samples(1, 1), 0);
 }
+
+#[test]
+fn return_of_a_busy_indexer_raises_the_timeout_of_its_successors_for_a_minute() {
+    for (cpu_utilization, delay_millis, expects_short_timeout) in
+        [(1.0, 2_000, false), (1.0, 62_000, true), (0.0, 2_000, true)]
+    {
+        let mut model = Model::create_tier(Role::Indexer, 6, cpu_utilization);
+        model.run_for(10_000, is_on_time);
+        // Indexer 1 is removed, and returns after 1.5 s.
+        model.run_for(1_500, |index, millis| index != 1 && is_on_time(index, millis));
+        assert_eq!(model.removed_indexes, [1]);
+        model.run_for(delay_millis, is_on_time);
+        let timeout_millis = model.measure_timeout(1);
+        assert_eq!(timeout_millis < 3_000, expects_short_timeout, "{timeout_millis} ms at {cpu_utilization}");
+    }
+}

@@ -266,6 +266,8 @@ impl Leader {
         outcome.has_new_successors =
             self.shards.update_owners(&mut self.state, &self.observations, &self.config);
         outcome.needs_renewal |= self.shards.needs_shards();
+        self.has_unpublished_changes |= self.observations.has_new_sample
+            && self.state.shard_standbys != self.history.get_state().shard_standbys;
         self.has_unpublished_changes |= self.replica_planner.update_table(
             &mut self.state.assignment,
             &self.state.members,

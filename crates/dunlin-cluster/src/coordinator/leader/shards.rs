@@ -50,6 +50,7 @@ fn list_indexers<'a>(
                 member,
                 cpu_utilization: row.cpu_utilization,
                 queue_pressure: row.load.queue_pressure,
+                is_refusing: row.load.refused_fraction > 0.0,
                 ejection_cause: row.outliers.get_confirmed_cause().filter(|_| member.is_ejected()),
                 is_recent_outlier: row.outliers.is_recent_outlier(),
                 was_ejected: row.outliers.was_ejected,
@@ -78,6 +79,7 @@ impl ShardAssigner {
     pub fn adopt_state(&mut self, state: &mut ClusterState, is_of_previous_term: bool) {
         let indexer_ids: BTreeSet<_> = state.list_members(Role::Indexer).map(|member| member.id).collect();
         self.placer.adopt_indexers(indexer_ids.iter().copied().collect());
+        self.placer.standbys.clone_from(&state.shard_standbys);
         self.inherited_added_shard = (state.first_added_shard.take())
             .filter(|_| is_of_previous_term && !indexer_ids.is_empty())
             .map(|shard| (shard, indexer_ids));
@@ -180,6 +182,8 @@ impl ShardAssigner {
             if !self.needs_shards() && (now >= self.rejoin_deadline || 2 * idle_count > indexers.len()) {
                 self.placer.rebalance_shards(targets, &indexers, now);
             }
+            self.placer.plan_standbys(owners, &indexers);
+            state.shard_standbys.clone_from(&self.placer.standbys);
         }
         self.planned_moves.assign_targets(owners, targets, &indexers, now)
     }

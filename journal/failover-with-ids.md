@@ -1,0 +1,1 @@
+# Failover with an hour of client ids
