@@ -209,10 +209,15 @@ def test_activate_refuses_an_early_or_incomplete_copy(cluster: Cluster) -> None:
     # The dates of objects have a resolution of one second.
     time.sleep(1)
     copy_objects(cluster, "old", "early")
+    # A copy that keeps its dates looks the same.
+    assert "was never retired" in cluster.run_command("activate").stderr
     assert cluster.run_command("retire").returncode == 0
     copy_objects(cluster, "old", "new")
     select_prefix(cluster, "early")
     assert "is a copy without [meta/retired]" in cluster.run_command("activate").stderr
+    assert "is a copy on which no indexer has run" in cluster.run_command("retire").stderr
+    delete_objects(cluster, "early/meta/origin")
+    assert cluster.run_command("activate").returncode == 1
     select_prefix(cluster, "new")
     delete_objects(cluster, "new/data-")
     assert "stays retired" in cluster.run_command("activate").stderr

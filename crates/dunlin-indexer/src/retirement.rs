@@ -132,6 +132,6 @@ pub async fn activate_store(environment: &Environment, store: &Store) -> Result<
         generations.advance_generation(index).await?;
     }
     restart_all_nodes(store).await?;
-    store.record_origin().await?;
+    store.record_activation().await?;
     store.delete_objects(&[RETIREMENT_KEY.to_owned()]).await
 }

@@ -53,6 +53,7 @@ pub const CLOCK_KEY: &str = "meta/clock";
 pub const STORE_ID_KEY: &str = "meta/store-id";
 pub const STORE_LIST_KEY: &str = "meta/store-list";
 pub const ORIGIN_KEY: &str = "meta/origin";
+pub const ACTIVATION_KEY: &str = "meta/activated";
 pub const RETIREMENT_KEY: &str = "meta/retired";
 pub const CHECKS_PREFIX: &str = "meta/checks/";
 pub const USAGE_LEDGER_KEY: &str = "usage/ledger";

@@ -33,6 +33,11 @@ async fn open_cluster_store(arguments: &StoreArguments) -> Result<(Environment, 
 
 pub async fn run_retire(arguments: StoreArguments) -> Result<()> {
     let (environment, store) = open_cluster_store(&arguments).await?;
+    // Its fences would hide that the copy lacks the ends of its logs.
+    ensure!(
+        !store.is_unused_copy().await?,
+        "--store is a copy on which no indexer has run; run `dunlin retire` on the original, and then repeat the copy"
+    );
     dunlin_indexer::retire_store(&environment, &store).await?;
     println!(
         "The store is retired: no node can write lines to it. Copy it, and run `dunlin activate` on the copy."
@@ -52,11 +57,11 @@ pub async fn run_activate(arguments: ActivateArguments) -> Result<()> {
         println!("The store is active. Start the nodes with this --store.");
     } else {
         ensure!(
-            !store.is_unused_copy().await?,
-            "--store is a copy without [{RETIREMENT_KEY}], so it may lack acknowledged writes; run `dunlin retire` on \
-             the original, and then repeat the copy"
+            store.has_own_activation().await?,
+            "--store was never retired, or is a copy without [{RETIREMENT_KEY}], which may lack acknowledged writes; run \
+             `dunlin retire` on the original, and then repeat the copy"
         );
-        println!("The store is not retired, so nothing was changed.");
+        println!("The store is already active, so nothing was changed.");
     }
     Ok(())
 }
