@@ -1,4 +1,4 @@
-# Cold searches time out behind a saturated parent (open)
+# Cold searches time out behind a saturated parent
 
 - **Found by** a model's test of a limit of [the admission of cold searches](cold-search-overload-times-out.md).
 - **Symptom.** With two replicas and 20 store reads a second, 135, 516 and 526 of 600 searches reached the client's 10 s. With one searcher none did, in three runs. At 10 reads a second, 12 did in one run.
@@ -7,5 +7,7 @@
 - **Failed attempts.** Counting a wait of 2 s for a parent as saturation, and cancelling such loads once abandoned, left 16 to 347 timeouts in four runs.
   Also counting each request of a child separately left 17 to 164 in six. The likely remainder is that each retry on a replica waits another 2 s.
   Neither was kept, since both would also refuse searches during a mere stall of the store.
-- **Not tried.** The parent could report its saturation in a message, and this refusal could be final.
-- **Test.** `tests/reproductions/cold_searches_time_out_behind_parent.py`, an expected failure.
+- **Fix.** Every reply of a searcher says whether its loads have met a saturated store in the last second, and a child applies its parent's limit.
+  A refusal that took over 100 ms is final, so no replica repeats the wait. The script then had 63 answers, 537 refusals and no timeout.
+- **Cost.** One byte per reply. Each replica admits its own waiters, so a unit with many replicas still queues several times as many reads.
+- **Test.** `searches_that_wait_for_a_saturated_parent_are_refused`, which replaces the script.

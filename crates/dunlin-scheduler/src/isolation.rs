@@ -130,7 +130,7 @@ impl Isolation {
             && !self.is_demoted(tenant, request)
         {
             match start_ordinary().await {
-                Err(error) if error.kind == ErrorKind::Preempted => {}
+                Err(error) if error.kind == ErrorKind::Preempted => ticket.admit_restart()?,
                 result => return result,
             }
         }

@@ -6,9 +6,11 @@ mod overload;
 mod phases;
 mod priority_gate;
 mod scheduler;
+mod timeout_limit;
 
 pub use isolation::*;
 pub use overload::*;
 pub use phases::*;
 pub use priority_gate::*;
 pub use scheduler::*;
+pub use timeout_limit::*;

@@ -1,15 +1,20 @@
-//! A semaphore that serves searches by [`PriorityOrder`], and refuses them on arrival in an overload.
+//! A semaphore that serves searches by [`PriorityOrder`], and refuses them quickly in an overload.
 //!
 //! Invariants: the permits that are free and those of granted [`GatePermit`]s add up to the capacity. A waiter implies
 //! that a permit is held.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use dunlin_core::{Environment, MonotonicTime};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::{ByPriority, OverloadDetector, PriorityOrder, SearchPriority};
+
+/// The longest wait of a search that arrives in an overload. Its refusal then takes under 250 ms.
+const OVERLOAD_QUEUE_TIMEOUT: Duration = Duration::from_millis(120);
 
 /// The priority, the arrival time and a unique number.
 type WaiterKey = (SearchPriority, MonotonicTime, u64);
@@ -32,19 +37,25 @@ struct State {
 }
 
 /// A position in the queue, and then the permits. Dropping it releases either.
-pub struct GatePermit<'a> {
-    gate: &'a PriorityGate,
+pub struct GatePermit {
+    gate: Arc<PriorityGate>,
     key: WaiterKey,
     count: usize,
     grant: Option<oneshot::Receiver<()>>,
+    is_in_overload: bool,
 }
 
 impl State {
     fn select_next_key(&mut self, now: MonotonicTime) -> Option<WaiterKey> {
         let find_head = |priority| self.waiters.range((priority, MonotonicTime::default(), 0)..).next();
         let heads = SearchPriority::ALL.into_iter().filter_map(find_head).map(|(key, _)| *key);
-        let (urgent_key, oldest_key) = heads.clone().next().zip(heads.min_by_key(|key| key.2))?;
-        Some(if self.order.is_prioritized(now - oldest_key.1) { urgent_key } else { oldest_key })
+        let (urgent_key, oldest_key) = heads.clone().next().zip(heads.clone().min_by_key(|key| key.2))?;
+        if !self.overload.is_overloaded(now) {
+            return Some(if self.order.is_prioritized(now - oldest_key.1) { urgent_key } else { oldest_key });
+        }
+        // With short timeouts the oldest search is mostly an urgent one too.
+        let other_key = heads.skip(1).min_by_key(|key| key.2);
+        Some(other_key.filter(|_| !self.order.is_prioritized(Duration::MAX)).unwrap_or(urgent_key))
     }
 
     fn remove_waiter(&mut self, key: WaiterKey) -> Option<(usize, oneshot::Sender<()>)> {
@@ -53,19 +64,19 @@ impl State {
 }
 
 impl PriorityGate {
-    pub fn new(environment: &Environment, capacity: usize) -> Self {
-        Self { environment: environment.clone(), capacity, state: Mutex::default() }
+    pub fn new(environment: &Environment, capacity: usize) -> Arc<Self> {
+        Arc::new(Self { environment: environment.clone(), capacity, state: Mutex::default() })
     }
 
     /// Joins the queue for `count` permits. Returns `None` in an overload, if the searches of `priority` and above await
     /// half the capacity times its limit factor, and those of `priority` a quarter of it.
     /// Only a queue that grows while `is_busy` holds starts an overload.
     pub fn enqueue_search(
-        &self,
+        self: &Arc<Self>,
         priority: SearchPriority,
         count: usize,
         is_busy: bool,
-    ) -> Option<GatePermit<'_>> {
+    ) -> Option<GatePermit> {
         let (now, state) = (self.environment.get_monotonic_time(), &mut *self.state.lock());
         let (count, awaited_counts) = (count.min(self.capacity), state.awaited_counts);
         let is_growing = state.overload.record_arrival(
@@ -73,7 +84,8 @@ impl PriorityGate {
             is_busy && !state.waiters.is_empty(),
             now,
         );
-        if (is_growing || state.overload.is_overloaded(now))
+        let is_in_overload = is_growing || state.overload.is_overloaded(now);
+        if is_in_overload
             && awaited_counts[priority] >= self.capacity / 4
             && awaited_counts.sum_through(priority) >= self.capacity / 2 * priority.get_limit_factor()
         {
@@ -81,8 +93,13 @@ impl PriorityGate {
             return None;
         }
         state.next_number += 1;
-        let mut permit =
-            GatePermit { gate: self, key: (priority, now, state.next_number), count, grant: None };
+        let mut permit = GatePermit {
+            gate: self.clone(),
+            key: (priority, now, state.next_number),
+            count,
+            grant: None,
+            is_in_overload,
+        };
         if state.waiters.is_empty() && state.held_count + count <= self.capacity {
             state.held_count += count;
         } else {
@@ -94,7 +111,7 @@ impl PriorityGate {
         Some(permit)
     }
 
-    /// Starts an overload, as after a search has timed out in the queue while others were answered.
+    /// Starts an overload, as after a search was refused behind the gate.
     pub fn start_overload(&self) {
         self.state.lock().overload.record_refusal(self.environment.get_monotonic_time());
     }
@@ -105,17 +122,22 @@ impl PriorityGate {
     }
 }
 
-impl GatePermit<'_> {
-    pub async fn wait_for_grant(mut self) -> Self {
-        if let Some(grant) = self.grant.take() {
-            // The sender lives until the grant, or until `self` is dropped.
-            let _ = grant.await;
+impl GatePermit {
+    /// Returns `None` after `timeout`, or sooner in an overload. Either starts or extends an overload.
+    pub async fn wait_for_grant(mut self, timeout: Duration) -> Option<Self> {
+        let timeout = if self.is_in_overload { timeout.min(OVERLOAD_QUEUE_TIMEOUT) } else { timeout };
+        // The sender lives until the grant, or until `self` is dropped.
+        if let Some(grant) = self.grant.take()
+            && self.gate.environment.run_with_timeout(timeout, grant).await.is_none()
+        {
+            self.gate.start_overload();
+            return None;
         }
-        self
+        Some(self)
     }
 }
 
-impl Drop for GatePermit<'_> {
+impl Drop for GatePermit {
     fn drop(&mut self) {
         let (now, state) = (self.gate.environment.get_monotonic_time(), &mut *self.gate.state.lock());
         if state.remove_waiter(self.key).is_none() {
@@ -134,8 +156,6 @@ impl Drop for GatePermit<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::future::join_all;
 
     use super::*;
@@ -151,7 +171,10 @@ mod tests {
             environment.sleep(Duration::from_millis(5) * number).await;
             let (priority, start_time) = (get_priority(number), environment.get_monotonic_time());
             let Some(permit) = gate.enqueue_search(priority, 8, true) else { return (priority, None) };
-            let _permit = permit.wait_for_grant().await;
+            let Some(_permit) = permit.wait_for_grant(Duration::from_secs(6)).await else {
+                assert!(environment.get_monotonic_time() - start_time < Duration::from_millis(200));
+                return (priority, None);
+            };
             let wait = environment.get_monotonic_time() - start_time;
             environment.sleep(Duration::from_millis(160)).await;
             (priority, Some(wait))
@@ -186,7 +209,7 @@ mod tests {
         let [held, large, small] =
             [2, 4, 2].map(|count| gate.enqueue_search(SearchPriority::default(), count, true).unwrap());
         drop(large);
-        drop((small.wait_for_grant().await, held));
+        drop((small.wait_for_grant(Duration::ZERO).await.unwrap(), held));
         assert_eq!(gate.state.lock().held_count, 0);
     }
 }

@@ -8,6 +8,7 @@
 //! Invariants: a lane has at least one slot per core; a waiter implies that none of them is free; dropping a
 //! [`Ticket`], a [`Slot`] or a pending `acquire_slot` releases what it holds.
 
+mod concurrency_limit;
 mod store_waiters;
 mod work_in_progress;
 
@@ -23,10 +24,11 @@ use dunlin_core::{
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use self::concurrency_limit::{ConcurrencyLimit, INITIAL_LIMIT_PER_CORE};
 use self::store_waiters::StoreWaiters;
 use self::work_in_progress::{MIN_LONG_COST, WorkClass, WorkInProgress};
 use crate::phases::PHASE_COUNT;
-use crate::{ByPriority, LeafCalls, LeafTimes, OverloadDetector, Phase, PriorityOrder, SearchPriority};
+use crate::{ByPriority, LeafCalls, LeafTimes, Phase, PriorityOrder, SearchPriority};
 
 #[derive(Clone, Debug)]
 pub struct SchedulerConfig {
@@ -81,29 +83,30 @@ const YIELD_INTERVAL: Duration = Duration::from_micros(500);
 const MIN_SLICE_COST: Duration = Duration::from_micros(1);
 /// The measured queue delay counts as 0 once no slot has been granted for this long.
 const QUEUE_DELAY_LIFETIME: Duration = Duration::from_millis(200);
-/// A queue that has not been shorter than `SHORT_QUEUE_DELAY` for this long is an overload, not a burst. Searches then
-/// also wait in the runtime and in sockets, so beyond `STANDING_COUNT_PER_CORE` only those of small tenants are admitted.
+/// A queue that has not been shorter than `SHORT_QUEUE_DELAY` for this long is an overload, not a burst.
 const STANDING_QUEUE_PERIOD: Duration = Duration::from_secs(4);
 const SHORT_QUEUE_DELAY: Duration = Duration::from_millis(30);
-const STANDING_COUNT_PER_CORE: usize = 64;
 /// Roots bound their calls, so the queue for the cores is empty at times even in an overload. They count as congested
 /// for this long after it was not short.
 const CONGESTION_PERIOD: Duration = Duration::from_millis(500);
-/// Searches that mostly wait for something else are exempt from that limit once this much more time has passed. Until
-/// then they may wait for a peer's cores.
-const MAX_UNCONGESTED_OVERLOAD: Duration = Duration::from_secs(3);
-/// That limit admits this many searches of each tenant and priority, so that no priority starves.
-const MIN_STANDING_COUNT_PER_CORE: usize = 4;
+/// Up to this many short searches of each tenant and priority are not refused for the work in progress.
+const RESERVED_COUNT_PER_CORE: usize = 4;
 /// A search that has waited longer than this is refused only if it is a scan.
 const MAX_REFUSAL_AGE: Duration = Duration::from_millis(150);
-/// The counts of recent searches are halved at this total.
-const MAX_RECENT_COUNT: usize = 4_096;
+/// The tenants' recent costs are halved after this many requests.
+const RECENT_REQUEST_COUNT: usize = 2_048;
+/// The CPU time that a search takes outside its slots, for its messages and its JSON.
+pub const FIXED_COST: Duration = Duration::from_micros(200);
 /// With fewer slots held and awaited, the cores are not what blocked searches lack.
 const MIN_CONGESTED_SLOTS_PER_CORE: usize = 32;
 /// A search passes through the runtime's queue at least this many times outside its slots.
 const PASSES_PER_SEARCH: u32 = 4;
 /// See [`Ticket::set_bounded`]. The bounds of many tenants can add up to a longer queue.
 const MAX_BOUNDED_QUEUE_DELAY: Duration = Duration::from_secs(1);
+/// The queue for the cores is long if this many requests per core have each waited `MAX_BOUNDED_QUEUE_DELAY` for them.
+const MIN_DELAYED_WAITERS_PER_CORE: usize = 2;
+/// Of one search on its root, for all causes together.
+const MAX_RESTART_COUNT: usize = 12;
 const MAX_INLINE_SLOTS_PER_CORE: usize = 256;
 
 /// With several cores, a granted slot waits in the queue of the thread that released it, or for another thread to wake. So
@@ -131,6 +134,8 @@ struct Waiter {
     /// When it was enqueued or, if later, its deadline.
     due_time: MonotonicTime,
     arrival_time: MonotonicTime,
+    /// When it was enqueued, and how long its ticket had waited for slots before.
+    earlier_wait: (MonotonicTime, Duration),
     sender: oneshot::Sender<Grant>,
 }
 
@@ -176,38 +181,91 @@ struct State {
     admission_count: u64,
     next_waiter_number: u64,
     time_since_yield: Duration,
-    overload: OverloadDetector,
+    limit: ConcurrencyLimit,
     congestion_end_time: MonotonicTime,
-    /// The searches that were lately admitted behind others, by tenant and in total.
-    recent_counts: HashMap<u64, usize>,
+    /// The CPU time of the requests that lately ended on congested cores, by tenant and in total.
+    recent_costs: HashMap<u64, Duration>,
+    recent_cost: Duration,
     recent_count: usize,
 }
 
 impl State {
-    /// Whether `tenant` has under half of the mean number of searches, either in progress or lately. The latter keeps a
-    /// tenant small while its searches accumulate in a stall, up to its recent count and four times `standing_count`.
-    fn is_small_tenant(&self, tenant: u64, standing_count: usize) -> bool {
-        let admitted_count = self.admitted_counts.get(&tenant).map_or(0, ByPriority::sum_all) + 1;
-        let recent_count = self.recent_counts.get(&tenant).copied().unwrap_or(0) + 1;
-        2 * admitted_count * self.admitted_counts.len() <= self.admitted_count
-            || 2 * recent_count * self.recent_counts.len() <= self.recent_count
-                && admitted_count < recent_count.min(4 * standing_count)
+    /// Whether `tenant` has under half of the mean, either of the searches in progress or of the recent costs. The latter keeps
+    /// a tenant small while its searches accumulate in a stall, up to an equal share of `max_count`.
+    fn is_small_tenant(&self, tenant: u64, max_count: usize) -> bool {
+        let admitted_count = self.admitted_counts.get(&tenant).map_or(0, ByPriority::sum_all);
+        let recent_cost = self.recent_costs.get(&tenant).copied().unwrap_or_default() + FIXED_COST;
+        2 * (admitted_count + 1) * self.admitted_counts.len() <= self.admitted_count
+            || recent_cost * 2 * (self.recent_costs.len() as u32) < self.recent_cost
+                && admitted_count * self.admitted_counts.len() < max_count
     }
 
-    /// How long a search has lately waited for cores, and in the runtime's queue.
-    fn get_total_delay(&self, now: MonotonicTime) -> Duration {
+    /// How long a search has lately waited for a slot, and in the runtime's queue.
+    fn get_delays(&self, now: MonotonicTime) -> [Duration; 2] {
         let [inline, pool, _] = &self.lanes;
         let lanes = [inline, pool].into_iter().filter(|lane| now - lane.queue_delay.1 < QUEUE_DELAY_LIFETIME);
-        lanes.map(|lane| lane.queue_delay.0 + lane.pass_time * PASSES_PER_SEARCH).sum()
+        [
+            lanes.clone().map(|lane| lane.queue_delay.0).sum(),
+            lanes.map(|lane| lane.pass_time * PASSES_PER_SEARCH).sum(),
+        ]
     }
 
-    fn count_recent_search(&mut self, tenant: u64) {
-        *self.recent_counts.entry(tenant).or_default() += 1;
-        self.recent_count += 1;
-        if self.recent_count >= MAX_RECENT_COUNT {
-            self.recent_counts.values_mut().for_each(|count| *count /= 2);
-            self.recent_counts.retain(|_, count| *count > 0);
-            self.recent_count = self.recent_counts.values().sum();
+    fn get_total_delay(&self, now: MonotonicTime) -> Duration {
+        self.get_delays(now).into_iter().sum()
+    }
+
+    /// Whether requests have waited long for cores. Unlike `get_total_delay` it counts scans, which are never due.
+    fn has_long_queue(&self, core_count: usize, now: MonotonicTime) -> bool {
+        let queues =
+            self.lanes.iter().flat_map(|lane| lane.backlog.iter().map(|(_, tenant)| &lane.queues[tenant]));
+        let waits = queues.flat_map(|queue| queue.waiters.values()).map(|waiter| waiter.earlier_wait);
+        self.get_total_delay(now) >= MAX_BOUNDED_QUEUE_DELAY
+            || (waits.filter(|(time, wait)| now - *time + *wait >= MAX_BOUNDED_QUEUE_DELAY))
+                .nth(MIN_DELAYED_WAITERS_PER_CORE * core_count - 1)
+                .is_some()
+    }
+
+    /// Records an arrival, and returns whether the cores are in a lasting overload.
+    fn detect_overload(&mut self, core_count: usize, now: MonotonicTime) -> bool {
+        if self.get_total_delay(now) >= SHORT_QUEUE_DELAY {
+            self.congestion_end_time = now + CONGESTION_PERIOD;
+        }
+        let usage = self.admitted_count as f64 / (INITIAL_LIMIT_PER_CORE * core_count) as f64;
+        self.limit.record_delay(self.get_delays(now), usage, now);
+        let (lane, overload) = (&self.lanes[Lane::Inline as usize], &mut self.limit.overload);
+        overload.record_arrival(self.admitted_count, now < self.congestion_end_time, now)
+            || overload.is_overloaded(now)
+            || lane.queue_delay.1 - lane.short_queue_time > STANDING_QUEUE_PERIOD
+    }
+
+    /// Refuses a request of `tenant` if the node has `limit` in progress, unless the tenant is small.
+    fn check_request_count(
+        &mut self,
+        tenant: u64,
+        limit: usize,
+        core_count: usize,
+        now: MonotonicTime,
+    ) -> Result<()> {
+        if self.admitted_count < limit || self.is_small_tenant(tenant, INITIAL_LIMIT_PER_CORE * core_count) {
+            return Ok(());
+        }
+        self.limit.overload.record_refusal(now);
+        Err(format_error!(
+            Overloaded,
+            "the overloaded searcher has {} searches in progress, {} of them for this tenant (the limit for this one is {limit})",
+            self.admitted_count,
+            self.admitted_counts.get(&tenant).map_or(0, ByPriority::sum_all)
+        ))
+    }
+
+    fn add_recent_cost(&mut self, tenant: u64, cost: Duration) {
+        *self.recent_costs.entry(tenant).or_default() += cost;
+        self.recent_cost += cost;
+        self.recent_count = (self.recent_count + 1) % RECENT_REQUEST_COUNT;
+        if self.recent_count == 0 {
+            self.recent_costs.values_mut().for_each(|cost| *cost /= 2);
+            self.recent_costs.retain(|_, cost| *cost >= FIXED_COST);
+            self.recent_cost = self.recent_costs.values().sum();
         }
     }
 }
@@ -225,7 +283,7 @@ pub struct Ticket {
     scheduler: Arc<Scheduler>,
     tenant: u64,
     pub priority: SearchPriority,
-    /// See `MIN_STANDING_COUNT_PER_CORE`.
+    /// See `RESERVED_COUNT_PER_CORE`.
     is_reserved: bool,
     is_leaf: bool,
     is_hedge: bool,
@@ -236,9 +294,9 @@ pub struct Ticket {
     work_class: OnceLock<WorkClass>,
     /// Shared by identical searches and their leaf requests. Different searches rarely have the same.
     pub search_id: u64,
-    /// Set by `admit_store_wait`.
-    store_waiter_id: OnceLock<u64>,
+    is_store_waiter: AtomicBool,
     is_finished: AtomicBool,
+    restart_count: AtomicUsize,
     blocked_phase_count: AtomicUsize,
     max_leaf_cpu_nanos: AtomicU64,
     /// Of the slots that it holds outside the inline lane, which may last seconds.
@@ -331,6 +389,9 @@ impl LaneState {
             // Time that nobody else wanted is not held against the tenant.
             self.virtual_time = self.virtual_time.max(charged_time);
             self.record_delay(Duration::ZERO, now);
+        } else {
+            // Otherwise a series of idle tenants, which all start at this time, would starve those that were charged once.
+            self.virtual_time += cost / (self.backlog.len() as u32 + 1);
         }
         self.grant_slots(now);
     }
@@ -420,48 +481,6 @@ impl Scheduler {
             && slot_count < MIN_CONGESTED_SLOTS_PER_CORE * self.environment.get_core_count()
     }
 
-    /// Refuses a search in a lasting overload, unless few of its priority, or of its tenant, are in progress.
-    fn check_standing_limit(
-        &self,
-        state: &mut State,
-        (tenant, priority): (u64, SearchPriority),
-        now: MonotonicTime,
-    ) -> Result<()> {
-        let is_blocked = self.is_mostly_blocked(state);
-        if !is_blocked && state.get_total_delay(now) >= SHORT_QUEUE_DELAY {
-            state.congestion_end_time = now + CONGESTION_PERIOD;
-        }
-        let is_congested = now < state.congestion_end_time;
-        let is_growing = state.overload.record_arrival(state.admitted_count, is_congested, now);
-        let lane = &state.lanes[Lane::Inline as usize];
-        let is_overloaded = state.overload.is_overloaded(now)
-            || is_growing
-            || lane.queue_delay.1 - lane.short_queue_time > STANDING_QUEUE_PERIOD;
-        if is_blocked && now > state.congestion_end_time + MAX_UNCONGESTED_OVERLOAD || !is_overloaded {
-            return Ok(());
-        }
-        let core_count = self.environment.get_core_count();
-        let (standing_count, tenant_counts) = (
-            STANDING_COUNT_PER_CORE * core_count,
-            state.admitted_counts.get(&tenant).copied().unwrap_or_default(),
-        );
-        let (total_count, tenant_count) =
-            (state.priority_counts.sum_through(priority), tenant_counts.sum_through(priority));
-        let limit = standing_count * priority.get_limit_factor();
-        if total_count + tenant_count < limit
-            || tenant_counts[priority] < MIN_STANDING_COUNT_PER_CORE * core_count
-            || state.is_small_tenant(tenant, standing_count)
-        {
-            return Ok(());
-        }
-        state.overload.record_refusal(now);
-        Err(format_error!(
-            Overloaded,
-            "the searcher has {total_count} searches of this or a higher priority in progress, {tenant_count} of them \
-             for this tenant (the limit is {limit} in a lasting overload)"
-        ))
-    }
-
     fn admit_request(
         self: &Arc<Self>,
         tenant: u64,
@@ -471,9 +490,13 @@ impl Scheduler {
         let now = self.environment.get_monotonic_time();
         let mut state = self.state.lock();
         let counts = state.admitted_counts.get(&tenant).copied().unwrap_or_default();
-        let is_reserved = counts[priority] < MIN_STANDING_COUNT_PER_CORE * self.environment.get_core_count();
+        let core_count = self.environment.get_core_count();
+        let is_reserved = counts[priority] < RESERVED_COUNT_PER_CORE * core_count;
         if !is_leaf {
-            self.check_standing_limit(&mut state, (tenant, priority), now)?;
+            if state.detect_overload(core_count, now) {
+                let limit = state.limit.compute_limit(core_count, priority, counts);
+                state.check_request_count(tenant, limit, core_count, now)?;
+            }
             if !is_reserved
                 && !self.is_mostly_blocked(&state)
                 && state.lanes[Lane::Inline as usize].waiter_count > 0
@@ -490,9 +513,6 @@ impl Scheduler {
                  (the limit is {max_count})",
                 state.admitted_count
             ));
-        }
-        if !is_leaf && state.lanes[Lane::Inline as usize].waiter_count > 0 {
-            state.count_recent_search(tenant);
         }
         state.admitted_count += 1;
         state.admission_count += 1;
@@ -513,8 +533,9 @@ impl Scheduler {
             defers_store_reads: AtomicBool::new(false),
             work_class: OnceLock::new(),
             search_id: now.0.as_nanos() as u64 ^ state.admission_count.reverse_bits(),
-            store_waiter_id: OnceLock::new(),
+            is_store_waiter: AtomicBool::new(false),
             is_finished: AtomicBool::new(false),
+            restart_count: AtomicUsize::new(0),
             limits: Arc::new(RequestLimits::new(&self.environment, tenant, now + MAX_SEARCH_DURATION)),
             arrival_time: now,
             failed_prefixes: None,
@@ -644,12 +665,22 @@ impl Ticket {
             };
             let (now, mut state) =
                 (self.scheduler.environment.get_monotonic_time(), self.scheduler.state.lock());
+            let core_count = self.scheduler.environment.get_core_count();
+            // Roots are refused first, but a node may get only leaf requests.
+            if self.is_leaf
+                && !self.is_bounded()
+                && state.detect_overload(core_count, now)
+                && now < state.congestion_end_time
+            {
+                let tenant_count = state.admitted_counts.get(&self.tenant).map_or(0, ByPriority::sum_all);
+                let limit = (2 * INITIAL_LIMIT_PER_CORE * core_count).saturating_sub(tenant_count);
+                state.check_request_count(self.tenant, limit, core_count, now)?;
+            }
+            let has_long_queue = state.work.has_overflow() && state.has_long_queue(core_count, now);
             let min_refused_cost = match state.lanes[Lane::Inline as usize].waiter_count {
-                _ if self.is_bounded() && state.get_total_delay(now) < MAX_BOUNDED_QUEUE_DELAY => {
-                    Duration::MAX
-                }
+                _ if self.is_bounded() && !has_long_queue => Duration::MAX,
                 _ if !self.is_leaf && now - self.arrival_time > MAX_REFUSAL_AGE => MAX_SHARING_USED_TIME,
-                _ if self.scheduler.is_mostly_blocked(&state) => MAX_SHARING_USED_TIME,
+                _ if self.scheduler.is_mostly_blocked(&state) && !has_long_queue => MAX_SHARING_USED_TIME,
                 0 => MIN_LONG_COST,
                 _ if self.is_reserved => MIN_LONG_COST,
                 _ => Duration::ZERO,
@@ -660,15 +691,33 @@ impl Ticket {
         Ok(())
     }
 
+    /// Call it before the search repeats its work. An overloaded node allows that once.
+    pub fn admit_restart(&self) -> Result<()> {
+        let now = self.scheduler.environment.get_monotonic_time();
+        match self.restart_count.fetch_add(1, Ordering::Relaxed) {
+            MAX_RESTART_COUNT.. => {
+                Err(format_error!(Unavailable, "the search is incomplete after {MAX_RESTART_COUNT} restarts"))
+            }
+            1.. if self.scheduler.state.lock().limit.overload.is_overloaded(now) => {
+                Err(format_error!(Overloaded, "the overloaded searcher does not restart a search twice"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Refuses the search if too many others wait for a saturated store. After a success, later calls succeed too.
-    /// It counts together with the search `loader_id`, whose loads it waits for.
-    pub fn admit_store_wait(&self, loader_id: u64, max_count: usize) -> Result<()> {
+    pub fn admit_store_wait(&self, max_count: usize) -> Result<()> {
         let mut state = self.scheduler.state.lock();
-        if self.store_waiter_id.get().is_none() {
-            let mut add_ticket = |id| state.store_waiters.add_ticket(self.tenant, id, max_count).map(|()| id);
-            let _ = self.store_waiter_id.set(add_ticket(loader_id).or_else(|_| add_ticket(self.search_id))?);
+        if !self.is_store_waiter() {
+            state.store_waiters.add_ticket(self.tenant, self.search_id, max_count)?;
+            self.is_store_waiter.store(true, Ordering::Relaxed);
         }
         Ok(())
+    }
+
+    /// Whether [`Self::admit_store_wait`] has succeeded.
+    pub fn is_store_waiter(&self) -> bool {
+        self.is_store_waiter.load(Ordering::Relaxed)
     }
 
     /// Its CPU time then counts as the cost of searches like it.
@@ -744,6 +793,13 @@ impl Ticket {
 
     pub fn get_leaf_calls(&self) -> LeafCalls {
         *self.leaf_calls.lock()
+    }
+
+    /// The time since `start_time`, without the waits for views here and on the slowest leaf.
+    pub fn measure_duration_without_views(&self, start_time: MonotonicTime) -> Duration {
+        let view_time = self.get_phase_time(Phase::View)
+            + self.get_leaf_calls().slowest_times.get_phase_time(Phase::View);
+        (self.scheduler.environment.get_monotonic_time() - start_time).saturating_sub(view_time)
     }
 
     /// What a leaf reports to its caller.
@@ -857,7 +913,9 @@ impl Ticket {
             self.arrival_time + if is_deferred { HEDGE_DEFERRAL } else { used_time * DEADLINE_FACTOR };
         let key = (self.priority, deadline, state.next_waiter_number);
         let (sender, receiver) = oneshot::channel();
-        let waiter = Waiter { due_time: now.max(deadline), arrival_time: self.arrival_time, sender };
+        let earlier_wait = (now, self.get_phase_time(Phase::Queue));
+        let waiter =
+            Waiter { due_time: now.max(deadline), arrival_time: self.arrival_time, earlier_wait, sender };
         lane_state.update_queue(self.tenant, |queue| queue.waiters.insert(key, waiter));
         Some((PendingSlot { ticket: self, lane, key }, receiver))
     }
@@ -866,15 +924,19 @@ impl Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         self.limits.cancel_request();
-        let state = &mut *self.scheduler.state.lock();
+        let (now, state) =
+            (self.scheduler.environment.get_monotonic_time(), &mut *self.scheduler.state.lock());
+        if now < state.congestion_end_time {
+            state.add_recent_cost(self.tenant, self.get_used_time() + FIXED_COST);
+        }
         if let Some(&class) = self.work_class.get() {
             // Leaves run in parallel.
             let leaf_time = Duration::from_nanos(self.max_leaf_cpu_nanos.load(Ordering::Relaxed));
             let cost = self.is_finished.load(Ordering::Relaxed).then(|| self.get_used_time() + leaf_time);
-            state.work.remove_search(class, cost, self.scheduler.environment.get_monotonic_time());
+            state.work.remove_search(class, cost, now);
         }
-        if let Some(&id) = self.store_waiter_id.get() {
-            state.store_waiters.remove_ticket(self.tenant, id);
+        if self.is_store_waiter() {
+            state.store_waiters.remove_ticket(self.tenant, self.search_id);
         }
         state.admitted_count -= 1;
         state.priority_counts[self.priority] -= 1;

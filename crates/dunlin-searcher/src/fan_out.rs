@@ -4,9 +4,9 @@
 //! root therefore bounds their calls in progress, and while they wait for cores also their expected cost. The excess waits here,
 //! where it has cost nothing yet, and replicas refuse only if their queue is long nevertheless. Each such refusal lowers the
 //! bound, which rises again with each answer, and within seconds once searches no longer wait for cores.
-//! Costly searches have gates of their own, so they delay no cheap one here.
+//! Costly and slow searches have gates of their own, so they delay no cheap one here.
 //!
-//! Invariant: a search is refused only while others are answered. If none is, the cause is an outage and not the load.
+//! Invariant: only a search that lacks a view runs without a permit.
 
 mod costs;
 
@@ -18,7 +18,7 @@ use dunlin_protocol::IndexMetadata;
 use dunlin_scheduler::{GatePermit, PriorityGate, SearchPriority};
 use parking_lot::Mutex;
 
-pub(crate) use self::costs::CostClass;
+pub(crate) use self::costs::{CostClass, Usage};
 use self::costs::{CostModel, Weights};
 use crate::shard_kinds::ShardKinds;
 use crate::topology::Topology;
@@ -30,19 +30,23 @@ const MAX_CALLS_PER_CORE: usize = 128;
 const PERMIT_COST: Duration = Duration::from_millis(2);
 /// Of the classes that pass each gate but the last.
 const MAX_GATE_COSTS: [Duration; 2] = [Duration::from_millis(40), Duration::from_millis(320)];
+/// A class that takes longer passes the last gate, whatever its cost. It mostly waits for bytes.
+const MAX_SHORT_DURATION: Duration = Duration::from_secs(2);
 /// This many searches pass a gate at once, whatever they cost.
 const MIN_SEARCHES_PER_GATE: usize = 2;
 /// This many searches run at once, however many shards the index has.
 const MIN_SEARCHES_PER_CORE: usize = 4;
 /// Outlasts the backlog of a failover or a cold start.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(6);
+/// The wait is shorter if it and the mean duration of the class would exceed this. Common clients wait 10 s.
+const MAX_EXPECTED_LATENCY: Duration = Duration::from_secs(7);
 /// Without an answer for this long, the queue grows because of an outage.
 const MAX_ANSWER_GAP: Duration = Duration::from_secs(1);
 /// The time in which the coordinator gives a new shard its replicas.
 const NEW_SHARD_PERIOD: Duration = Duration::from_secs(3);
 
 pub(crate) struct FanOut {
-    gates: [PriorityGate; MAX_GATE_COSTS.len() + 1],
+    gates: [Arc<PriorityGate>; MAX_GATE_COSTS.len() + 1],
     /// Of each gate.
     permit_count: usize,
     state: Mutex<State>,
@@ -81,13 +85,14 @@ impl FanOut {
     }
 
     /// Waits for room for `request`, for at most `max_timeout`. Returns `None` after a timeout during which no search was
-    /// answered.
-    pub(crate) async fn admit_search(
+    /// answered, if `lacks_views` confirms an outage.
+    pub(crate) async fn admit_search<F: Future<Output = bool>>(
         &self,
         environment: &Environment,
         request: FanOutRequest,
         max_timeout: Duration,
-    ) -> Result<Option<GatePermit<'_>>> {
+        lacks_views: impl FnOnce() -> F,
+    ) -> Result<Option<GatePermit>> {
         let measure_answer_gap = || environment.get_monotonic_time() - self.state.lock().answer_time;
         let create_error = || {
             let shard_count = request.shard_count;
@@ -97,28 +102,29 @@ impl FanOut {
             )
         };
         let (gate, count) = self.select_gate(request, environment.get_monotonic_time());
-        let (answer_gap, timeout) = (measure_answer_gap(), QUEUE_TIMEOUT.min(max_timeout));
+        let duration = self.state.lock().costs.get_mean_usage(request.class).duration;
+        let timeout = MAX_EXPECTED_LATENCY.saturating_sub(duration).clamp(MAX_ANSWER_GAP, QUEUE_TIMEOUT);
+        let answer_gap = measure_answer_gap();
         if answer_gap > QUEUE_TIMEOUT {
             gate.end_overload();
         }
-        let is_busy = request.is_congested && answer_gap < MAX_ANSWER_GAP;
+        let is_busy =
+            (request.is_congested || self.state.lock().costs.is_saturated()) && answer_gap < MAX_ANSWER_GAP;
         let permit = gate.enqueue_search(request.priority, count, is_busy).ok_or_else(create_error)?;
-        let permit = environment.run_with_timeout(timeout, permit.wait_for_grant()).await;
-        if permit.is_some() || measure_answer_gap() > timeout {
+        // A short timeout of one search says nothing about the load, so the gate does not see it.
+        let permit =
+            environment.run_with_timeout(max_timeout, permit.wait_for_grant(timeout)).await.flatten();
+        if permit.is_some() || measure_answer_gap() > timeout.min(max_timeout) && lacks_views().await {
             return Ok(permit);
-        }
-        // A short timeout of one search says nothing about the load.
-        if timeout < max_timeout {
-            gate.start_overload();
         }
         Err(create_error())
     }
 
     /// Returns the gate of `request` and its number of permits.
-    fn select_gate(&self, request: FanOutRequest, now: MonotonicTime) -> (&PriorityGate, usize) {
+    fn select_gate(&self, request: FanOutRequest, now: MonotonicTime) -> (&Arc<PriorityGate>, usize) {
         let state = &mut *self.state.lock();
-        let (cost, Weights { cost_weight, call_weight }) =
-            (state.costs.get_mean_cost(request.class), state.costs.update_weights(now));
+        let (Usage { cost, duration }, Weights { cost_weight, call_weight }) =
+            (state.costs.get_mean_usage(request.class), state.costs.update_weights(now));
         let call_count = match request.root_share {
             None => request.shard_count.min(MAX_CALLS_PER_CORE / MIN_SEARCHES_PER_CORE),
             Some(_) => 1,
@@ -128,11 +134,13 @@ impl FanOut {
             cost.div_duration_f64(PERMIT_COST) * cost_weight * request.root_share.unwrap_or(1.0);
         let count = (call_permits as usize)
             .max((cost_permits as usize).min(self.permit_count / MIN_SEARCHES_PER_GATE));
-        (&self.gates[MAX_GATE_COSTS.partition_point(|max_cost| *max_cost < cost)], count)
+        let gate_index =
+            MAX_GATE_COSTS.partition_point(|max_cost| *max_cost < cost || duration > MAX_SHORT_DURATION);
+        (&self.gates[gate_index], count)
     }
 
-    pub(crate) fn record_cost(&self, class: CostClass, cost: Duration, is_answered: bool) {
-        self.state.lock().costs.record_cost(class, cost, is_answered);
+    pub(crate) fn record_usage(&self, class: CostClass, usage: Usage, is_answered: bool) {
+        self.state.lock().costs.record_usage(class, usage, is_answered);
     }
 
     /// For a search that has waited `core_wait` for the cores of its root and its slowest leaf.
@@ -147,8 +155,11 @@ impl FanOut {
         self.state.lock().costs.record_failure(core_wait);
     }
 
-    pub(crate) fn record_replica_refusal(&self, shard_count: usize) {
-        let max_call_weight = 1 + (MAX_CALLS_PER_CORE / shard_count.max(1)).max(MIN_SEARCHES_PER_CORE);
+    /// A replica refuses only behind a long queue, so later searches like `request` do not wait long here.
+    pub(crate) fn record_replica_refusal(&self, request: FanOutRequest, now: MonotonicTime) {
+        self.select_gate(request, now).0.start_overload();
+        let max_call_weight =
+            1 + (MAX_CALLS_PER_CORE / request.shard_count.max(1)).max(MIN_SEARCHES_PER_CORE);
         self.state.lock().costs.record_refusal(max_call_weight as f64);
     }
 
@@ -187,14 +198,25 @@ mod tests {
         FanOutRequest { shard_count, is_congested: true, ..FanOutRequest::default() }
     }
 
+    async fn admit_in_outage(
+        environment: &Environment,
+        fan_out: &FanOut,
+        request: FanOutRequest,
+    ) -> Result<Option<GatePermit>> {
+        fan_out.admit_search(environment, request, Duration::MAX, || async { true }).await
+    }
+
     #[tokio::test(start_paused = true)]
-    async fn refuses_waiting_searches_only_while_others_are_answered() {
+    async fn refuses_waiting_searches_unless_none_is_answered_for_lack_of_views() {
         let environment = &Environment::create_seeded(0);
         let (fan_out, request) = (FanOut::new(environment), create_request(32));
-        let admit_search = |max_timeout| fan_out.admit_search(environment, request, max_timeout);
+        let admit_search =
+            |max_timeout| fan_out.admit_search(environment, request, max_timeout, || async { true });
         let searches = (0..4).map(|_| admit_search(Duration::MAX));
         let mut permits = futures::future::try_join_all(searches).await.unwrap();
         assert!(permits.iter().all(Option::is_some) && admit_search(Duration::MAX).await.unwrap().is_none());
+        assert!(fan_out.admit_search(environment, request, Duration::MAX, || async { false }).await.is_err());
+        environment.sleep(QUEUE_TIMEOUT).await;
         let short_timeout = Duration::from_millis(10);
         for (max_timeout, expected_timeout) in
             [(short_timeout, short_timeout), (Duration::MAX, QUEUE_TIMEOUT)]
@@ -209,13 +231,16 @@ mod tests {
         let refusals = searches.each_mut().map(|search| search.now_or_never().map(|result| result.is_err()));
         assert_eq!(refusals, [None, None, Some(true)]);
         drop(searches);
+        let start_time = environment.get_monotonic_time();
+        assert!(admit_search(Duration::MAX).await.is_err());
+        assert!(environment.get_monotonic_time() - start_time < Duration::from_millis(200));
         permits.pop();
         assert!(admit_search(Duration::MAX).await.unwrap().is_some());
     }
 
     /// The number of searches like `request` that pass their gate at once.
     fn count_admitted(environment: &Environment, fan_out: &FanOut, request: FanOutRequest) -> usize {
-        let admit_search = |_| fan_out.admit_search(environment, request, Duration::MAX).now_or_never();
+        let admit_search = |_| admit_in_outage(environment, fan_out, request).now_or_never();
         (0..1_000).map_while(admit_search).collect::<Vec<_>>().len()
     }
 
@@ -225,7 +250,11 @@ mod tests {
         let fan_out = &FanOut::new(environment);
         let [cheap, costly] = [(1, 32), (1 << 40, 900)].map(|(end, cost_millis)| {
             let class = CostClass::new(&Default::default(), Default::default(), TimeRange { start: 0, end });
-            fan_out.record_cost(class, Duration::from_millis(cost_millis), true);
+            fan_out.record_usage(
+                class,
+                Usage { cost: Duration::from_millis(cost_millis), ..Usage::default() },
+                true,
+            );
             FanOutRequest { class, ..create_request(4) }
         });
         let count_after_period = async |core_wait_millis: [u64; 3]| {
@@ -240,7 +269,7 @@ mod tests {
         // A slow searcher, or the precedence of short searches, delays only some.
         assert_eq!(count_after_period([0, 0, 900]).await, [32, 32]);
         assert_eq!(count_after_period([200; 3]).await, [8, 2]);
-        let costly_searches = (0..2).map(|_| fan_out.admit_search(environment, costly, Duration::MAX));
+        let costly_searches = (0..2).map(|_| admit_in_outage(environment, fan_out, costly));
         let permits = futures::future::try_join_all(costly_searches).await.unwrap();
         assert_eq!([cheap, costly].map(|request| count_admitted(environment, fan_out, request)), [8, 0]);
         drop(permits);
@@ -251,11 +280,23 @@ mod tests {
         assert_eq!(count_after_period([0; 3]).await, [32, 32]);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn searches_that_time_out_waiting_for_bytes_delay_no_short_one() {
+        let environment = &Environment::create_seeded(0);
+        let fan_out = &FanOut::new(environment);
+        let class = CostClass::new(&Default::default(), Default::default(), TimeRange::ALL);
+        fan_out.record_usage(class, Usage { cost: Duration::ZERO, duration: Duration::from_secs(10) }, false);
+        let searches = (0..4)
+            .map(|_| admit_in_outage(environment, fan_out, FanOutRequest { class, ..create_request(32) }));
+        let _permits = futures::future::try_join_all(searches).await.unwrap();
+        assert_eq!(count_admitted(environment, fan_out, create_request(32)), 4);
+    }
+
     #[tokio::test]
     async fn refusals_by_replicas_lower_the_bound_until_answers_restore_it() {
         let fan_out = FanOut::new(&Environment::create_seeded(0));
         let count_permits = || fan_out.select_gate(create_request(8), MonotonicTime::default()).1;
-        (0..100).for_each(|_| fan_out.record_replica_refusal(8));
+        (0..100).for_each(|_| fan_out.record_replica_refusal(create_request(8), MonotonicTime::default()));
         assert_eq!(count_permits(), MAX_CALLS_PER_CORE);
         (0..300).for_each(|_| fan_out.record_answer(Duration::from_secs(1), MonotonicTime::default()));
         assert_eq!(count_permits(), 8);
@@ -265,7 +306,8 @@ mod tests {
     async fn root_with_few_searches_restores_its_bound_within_seconds_after_an_overload() {
         for (core_wait, is_restored) in [(Duration::ZERO, true), (Duration::from_secs(1), false)] {
             let fan_out = FanOut::new(&Environment::create_seeded(0));
-            (0..100).for_each(|_| fan_out.record_replica_refusal(32));
+            (0..100)
+                .for_each(|_| fan_out.record_replica_refusal(create_request(32), MonotonicTime::default()));
             let search_at = |step: u32| {
                 let now = MonotonicTime(Duration::from_millis(330) * step);
                 fan_out.record_answer(core_wait, now);

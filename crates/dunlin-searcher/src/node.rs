@@ -11,7 +11,7 @@ use dunlin_core::{
 };
 use dunlin_protocol::Rpc;
 use dunlin_query::PartialResult;
-use dunlin_scheduler::{Isolation, Scheduler};
+use dunlin_scheduler::{Isolation, Scheduler, TimeoutLimit};
 use dunlin_views::ViewCache;
 use tokio::sync::Semaphore;
 
@@ -61,6 +61,8 @@ pub(crate) struct SearcherNode {
     pub background_loads: Arc<Semaphore>,
     /// By index and tenant, so that one tenant's overload makes no other wait.
     pub fan_outs: BoundedCache<(IndexUuid, u64), Arc<FanOut>>,
+    /// By tenant, routing key and the magnitude of the time range.
+    pub timeout_limits: BoundedCache<(u64, u64, u32), Arc<TimeoutLimit>>,
     /// By shard and a hash of a set's indexes on it.
     pub set_first_values: BoundedCache<(ShardId, u64), Arc<SetFirstValues>>,
     /// Its one permit is held while this node has key filters built.

@@ -53,6 +53,10 @@ const DURATION_SAMPLE_WEIGHT: f64 = 1.0 / 16.0;
 /// that has waited for `PROBE_TIMEOUT` is exempt.
 const REQUESTS_PER_PROBE: u32 = 16;
 const MAX_PROBE_DEBT: u32 = 32 * REQUESTS_PER_PROBE;
+/// A later refusal is final: the request has cost work or waited in a queue, which another node would repeat.
+const MAX_RETRIED_REFUSAL_DELAY: Duration = Duration::from_millis(100);
+/// A refused request is not offered to a node that has refused one within this time.
+const REFUSAL_PERIOD: Duration = Duration::from_millis(200);
 /// The number of nodes that one request is offered to.
 pub(crate) const MAX_ATTEMPT_COUNT: usize = 4;
 
@@ -61,12 +65,24 @@ pub(crate) const ROOT_METHOD: u16 = 302;
 /// The method of requests for chunks.
 pub(crate) const FILL_METHOD: u16 = 305;
 
+/// How far the store falls behind the reads of a node, or of its parent in the fill tree.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum StoreSaturation {
+    #[default]
+    None,
+    /// See `Store::are_reads_saturated`.
+    Queued,
+    /// See `Store::are_reads_paced`.
+    Paced,
+}
+
 /// Every response of a searcher carries its load.
 #[derive(Serialize, Deserialize)]
 pub struct Reply<T> {
     pub queue_delay_micros: u32,
     /// From the arrival of the request to this reply. The rest of a round trip is the network and the event loops.
     pub service_micros: u32,
+    pub store_saturation: StoreSaturation,
     pub body: Result<T>,
 }
 
@@ -97,6 +113,10 @@ struct Peer {
     /// How long requests have lately waited for the network, the event loop and a core, and when that was known.
     delay: (Duration, MonotonicTime),
     is_suspect: bool,
+    /// See `REFUSAL_PERIOD`.
+    refusal_end_time: MonotonicTime,
+    /// As of `last_response_time`.
+    store_saturation: StoreSaturation,
     /// Set while a task probes the peer. Yields whether the first probe was answered.
     probe: Option<Shared<oneshot::Receiver<bool>>>,
 }
@@ -228,6 +248,11 @@ impl Peers {
         self.environment.get_monotonic_time() < self.state.lock().delay_end_time
     }
 
+    /// What the latest reply of `node` said of its loads.
+    pub(crate) fn get_store_saturation(&self, node: NodeId) -> StoreSaturation {
+        self.state.lock().peers.get(&node).map(|peer| peer.store_saturation).unwrap_or_default()
+    }
+
     /// Takes the nodes to offer a request to from `ranked`: suspects last, and the second choice first if
     /// its delay is shorter. The first `warm_count` of `ranked` have the request's bytes in their caches.
     /// If all of `ranked` are suspects, other searchers come before them, this node first.
@@ -326,7 +351,7 @@ impl Peers {
         let reply = self.membership.get_rpc_client().call(&member.rpc_address, request, timeout).await?;
         let now = self.environment.get_monotonic_time();
         let delay = self.update_peer(member.id, |peer| {
-            peer.last_response_time = now;
+            (peer.last_response_time, peer.store_saturation) = (now, reply.store_saturation);
             let transit_time =
                 (now - start_time).saturating_sub(Duration::from_micros(reply.service_micros.into()));
             // The transit time of chunks is mostly their own transfer.
@@ -440,7 +465,7 @@ impl Peers {
         let mut attempts = FuturesUnordered::new();
         let mut running = Vec::with_capacity(MAX_ATTEMPT_COUNT);
         let mut untried = candidates.iter();
-        let mut last_error = None;
+        let (mut last_error, start_time) = (None, self.environment.get_monotonic_time());
         let warm_count = match hedging {
             Hedging::NotEvenIfRefused => 1,
             Hedging::IfLate => 2,
@@ -484,9 +509,16 @@ impl Peers {
                     match outcome {
                         Err(error @ AttemptError::Transport(_)) => _ = last_error.get_or_insert(error),
                         Err(AttemptError::Refused(error)) if error.kind == ErrorKind::Overloaded => {
+                            let now = self.environment.get_monotonic_time();
+                            self.update_peer(node, |peer| peer.refusal_end_time = now + REFUSAL_PERIOD);
+                            let is_refusing = |member: &Arc<Member>| {
+                                self.update_peer(member.id, |peer| now < peer.refusal_end_time)
+                            };
                             // A second refusal ends the search for a node with room.
                             if matches!(last_error.replace(error.into()), Some(AttemptError::Refused(_)))
                                 || candidates.len() - untried.len() >= warm_count
+                                || now - start_time > MAX_RETRIED_REFUSAL_DELAY
+                                || untried.as_slice().first().is_some_and(is_refusing)
                             {
                                 untried = [].iter();
                             }

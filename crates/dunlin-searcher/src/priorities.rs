@@ -10,7 +10,7 @@ use dunlin_cache::{BoundedCache, create_cache};
 use dunlin_core::{MonotonicTime, Timestamp};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{Aggregation, AggregationKind, FieldQuery, Predicate, Query, SearchRequest};
-use dunlin_scheduler::{ByPriority, SearchPriority};
+use dunlin_scheduler::{ByPriority, FIXED_COST, SearchPriority};
 use dunlin_schema::TIMESTAMP_FIELD;
 use parking_lot::Mutex;
 
@@ -19,8 +19,6 @@ use crate::units::mix_hashes;
 
 /// Longer than the refresh interval of most dashboards and alerts.
 const REPEAT_PERIOD: Duration = Duration::from_secs(360);
-/// The CPU time that a search takes outside its slots, for its messages and its JSON.
-pub(crate) const FIXED_COST: Duration = Duration::from_micros(200);
 /// The weight of one search in a moving average.
 const SMOOTHING: f32 = 1.0 / 64.0;
 

@@ -28,6 +28,7 @@ use crate::fill::{
     ChunkLoader, ChunkRead, FillCause, SATURATION_CHECK_INTERVAL, SegmentSource, StoreAccess, split_reads,
 };
 use crate::messages::SegmentTask;
+use crate::peers::StoreSaturation;
 use crate::working_set::WorkingSet;
 
 /// The chunks that one search loads and pins in one round, unless a single segment needs more.
@@ -44,8 +45,8 @@ const PINNED_KIB_PER_CORE: usize = 64 << 10;
 /// within these bounds. After that it waits only the minimum.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(8);
-/// A longer round on a saturated store needs `Ticket::admit_store_wait`. It is longer than a stall of the store.
-const MAX_UNADMITTED_ROUND_DURATION: Duration = Duration::from_secs(2);
+/// A search whose rounds take longer on a saturated store needs `Ticket::admit_store_wait`. It is longer than a stall of the store.
+const MAX_UNADMITTED_LOAD_DURATION: Duration = Duration::from_secs(2);
 /// Its limit on searches, and the lower one while `Store::are_reads_paced`.
 const MAX_STORE_WAITER_COUNT: usize = 48;
 const MAX_PACED_WAITER_COUNT: usize = 16;
@@ -366,14 +367,19 @@ impl SegmentReads {
     /// Admission on arrival cannot refuse a burst of cold searches, since it precedes their reads.
     async fn admit_long_round(&self, ticket: &Ticket, reads: &[ChunkRead]) -> Result<()> {
         let environment = &self.loader.peers.environment;
-        environment.sleep(MAX_UNADMITTED_ROUND_DURATION).await;
-        let list_segments = || reads.chunk_by(|left, right| left.source == right.source);
-        while !list_segments().any(|reads| self.loader.is_store_saturated(&reads[0].source)) {
-            environment.sleep(SATURATION_CHECK_INTERVAL).await;
+        let mut delay = MAX_UNADMITTED_LOAD_DURATION.saturating_sub(ticket.get_phase_time(Phase::Load));
+        loop {
+            environment.sleep(std::mem::take(&mut delay).max(SATURATION_CHECK_INTERVAL)).await;
+            match self.loader.find_store_saturation(reads) {
+                StoreSaturation::None => {}
+                StoreSaturation::Queued => {
+                    return self.loader.admit_reads(ticket, reads, MAX_STORE_WAITER_COUNT);
+                }
+                StoreSaturation::Paced => {
+                    return self.loader.admit_reads(ticket, reads, MAX_PACED_WAITER_COUNT);
+                }
+            }
         }
-        let max_count =
-            if self.loader.store.are_reads_paced() { MAX_PACED_WAITER_COUNT } else { MAX_STORE_WAITER_COUNT };
-        ticket.admit_store_wait(self.loader.find_loading_search(reads).unwrap_or(ticket.search_id), max_count)
     }
 
     async fn load_missing_chunks(

@@ -260,7 +260,7 @@ impl RootSearch<'_> {
         while restart_count < COMMITTED_RESTART_COUNT && self.checks_views_as_set() {
             match Box::pin(self.search_by_set(restart_count)).await {
                 Err(error) if error.kind == ErrorKind::SegmentUnavailable => {
-                    self.wait_for_restart(&mut restart_count).await
+                    self.wait_for_restart(&mut restart_count).await?
                 }
                 searched => return searched,
             }
@@ -305,7 +305,7 @@ impl RootSearch<'_> {
                 && (restart_count <= COMMITTED_RESTART_COUNT || now - start_time < VIEW_TIMEOUT);
             match search.search_snapshot(&snapshot, &stored_kinds, may_restart).await {
                 Err(error) if error.kind == ErrorKind::SegmentUnavailable && may_restart => {
-                    self.wait_for_restart(&mut restart_count).await
+                    self.wait_for_restart(&mut restart_count).await?
                 }
                 searched => return searched.map(Resolved::Current),
             }
@@ -318,7 +318,8 @@ impl RootSearch<'_> {
         remaining_time.mul_f64(if self.options.allow_partial_results { 0.75 } else { 1.0 })
     }
 
-    async fn wait_for_restart(&self, restart_count: &mut u32) {
+    async fn wait_for_restart(&self, restart_count: &mut u32) -> Result<()> {
+        self.ticket.admit_restart()?;
         let environment = &self.node.environment;
         self.node.metrics.restarts.inc();
         // The first restart needs no delay: the view was merely overtaken by a merge.
@@ -327,6 +328,7 @@ impl RootSearch<'_> {
             environment.sleep(delay.min(self.deadline - environment.get_monotonic_time())).await;
         }
         *restart_count += 1;
+        Ok(())
     }
 
     /// With `may_restart`, fails with `SegmentUnavailable` rather than leave out a segment that a new view would replace.

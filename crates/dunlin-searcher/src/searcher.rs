@@ -58,7 +58,8 @@ impl SearcherNode {
                 let [queue_delay_micros, service_micros] =
                     [node.scheduler.get_queue_delay(), node.environment.get_monotonic_time() - start_time]
                         .map(|duration| duration.as_micros().try_into().unwrap_or(u32::MAX));
-                Ok(Reply { queue_delay_micros, service_micros, body })
+                let store_saturation = node.reads.loader.get_recent_saturation();
+                Ok(Reply { queue_delay_micros, service_micros, store_saturation, body })
             }
         });
     }
@@ -273,6 +274,7 @@ impl Searcher {
             miss_counts: create_cache(4 << 20, |_| 0),
             background_loads: Arc::new(tokio::sync::Semaphore::new(16)),
             fan_outs: create_cache(1 << 20, |_| 128),
+            timeout_limits: create_cache(1 << 20, |_| 96),
             set_first_values: create_cache(config.view_cache_bytes, |values| values.estimate_memory_bytes()),
             filter_builds: Arc::new(tokio::sync::Semaphore::new(1)),
             run_builds: Arc::new(tokio::sync::Semaphore::new(environment.get_core_count().div_ceil(2))),

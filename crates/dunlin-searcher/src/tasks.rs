@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cluster::Role;
-use dunlin_core::{Error, ErrorKind, NodeId, Result, format_error, hash_tenant};
-use dunlin_protocol::{IndexMetadata, declare_rpc};
-use dunlin_query::SearchRequest;
+use dunlin_core::{Error, ErrorKind, NodeId, Result, Timestamp, format_error, hash_tenant};
+use dunlin_protocol::declare_rpc;
+use dunlin_scheduler::{FIXED_COST, TimeoutLimit};
 use dunlin_views::Resolved;
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, BoxFuture, join_all};
@@ -19,13 +19,14 @@ use crate::messages::{RootRequest, RootResponse, RootTarget};
 use crate::node::SearcherNode;
 use crate::peers::Peers;
 use crate::peers::Reply;
-use crate::priorities::{FIXED_COST, SearchEstimate};
 use crate::routing::{compute_routing_key, compute_search_id, compute_time_range};
 use crate::running::SearchTask;
 use crate::units::compute_shard_unit;
 
 /// A root's passes over this many indexes and their segments would block an I/O thread for tens of milliseconds.
 const MIN_HEAVY_INDEX_COUNT: usize = 8_192;
+/// The least of a [`TimeoutLimit`] is this, or the number of cores.
+const MIN_LIMITED_SEARCH_COUNT: usize = 2;
 const MAX_LISTED_INDEX_COUNT: usize = 10;
 /// A node lists its oldest tasks.
 const MAX_LISTED_TASK_COUNT: usize = 100;
@@ -63,12 +64,21 @@ struct TaskRegistration<'a> {
     node: &'a SearcherNode,
     task: &'a SearchTask,
     outcome: &'static str,
+    timeout_limit: Option<Arc<TimeoutLimit>>,
 }
 
 impl Drop for TaskRegistration<'_> {
     fn drop(&mut self) {
         self.node.tasks.lock().remove(&self.task.number);
         let SearchTask { ticket, tenant, indexes, .. } = self.task;
+        if let Some(limit) = &self.timeout_limit {
+            let duration = ticket.measure_duration_without_views(ticket.arrival_time);
+            limit.remove_search(
+                self.outcome == "completed",
+                duration,
+                self.node.environment.get_monotonic_time(),
+            );
+        }
         let cpu_time = ticket.get_total_cpu_time() + ticket.get_held_slot_time();
         let uuids = indexes.iter().map(|index| index.uuid);
         self.node.environment.record_usage(|usage| usage.record_search(tenant.as_deref(), uuids, cpu_time));
@@ -127,10 +137,18 @@ impl SearcherNode {
             self.load_meter.record_arrival(own_unit, (own_unit != unit).then_some(unit));
             own_unit
         });
-        let tenant = options.tenant.as_deref().map_or_else(|| compute_routing_key(&indexes), hash_tenant);
+        let routing_key = compute_routing_key(&indexes);
+        let tenant = options.tenant.as_deref().map_or(routing_key, hash_tenant);
         let search_id =
             compute_search_id(&indexes, &call.request, options, self.environment.get_monotonic_time());
-        let estimate = self.estimate_search(&indexes, &call.request);
+        let start_time = compute_time_range(&call.request, &indexes[..indexes.len().min(1)], &[]).start;
+        let range_age = self.environment.get_wall_time().saturating_sub(start_time);
+        let estimate = self.search_costs.estimate_search(
+            &indexes,
+            &call.request,
+            range_age,
+            self.environment.get_monotonic_time(),
+        );
         let demand = &self.peers.membership.get_demand_meters().searches;
         demand.record_offer(if call.is_repeated_attempt { 0.0 } else { estimate.cost_seconds });
         // Even a refusal uses this much of the CPU time from which the demand is extrapolated.
@@ -152,8 +170,14 @@ impl SearcherNode {
             number: self.environment.generate_random_u64() >> (u64::BITS - TASK_NUMBER_BITS),
             abort_handle,
         });
+        // An async search may run for minutes.
+        let timeout_limit = options
+            .progress_receiver
+            .is_none()
+            .then(|| self.pass_timeout_limit(tenant, routing_key, range_age))
+            .transpose()?;
         self.tasks.lock().insert(task.number, task.clone());
-        let mut registration = TaskRegistration { node: self, task, outcome: "abandoned" };
+        let mut registration = TaskRegistration { node: self, task, outcome: "abandoned", timeout_limit };
         if task.indexes.len() >= MIN_HEAVY_INDEX_COUNT {
             task.ticket.set_class(dunlin_scheduler::SearchClass::Heavy);
         }
@@ -207,10 +231,17 @@ impl SearcherNode {
         result
     }
 
-    fn estimate_search(&self, indexes: &[Arc<IndexMetadata>], request: &SearchRequest) -> SearchEstimate {
-        let start_time = compute_time_range(request, &indexes[..indexes.len().min(1)], &[]).start;
-        let range_age = self.environment.get_wall_time().saturating_sub(start_time);
-        self.search_costs.estimate_search(indexes, request, range_age, self.environment.get_monotonic_time())
+    /// Adds a search to the limit of those like it. `range_age` is the time since the start of its range.
+    fn pass_timeout_limit(
+        &self,
+        tenant: u64,
+        routing_key: u64,
+        range_age: Timestamp,
+    ) -> Result<Arc<TimeoutLimit>> {
+        let key = (tenant, routing_key, range_age.max(1).ilog(4));
+        let limit = self.timeout_limits.get_or_insert_with(&key, || Result::<_>::Ok(Arc::default()))?;
+        let min_count = self.environment.get_core_count().max(MIN_LIMITED_SEARCH_COUNT);
+        limit.add_search(min_count, self.environment.get_monotonic_time()).map(|()| limit)
     }
 
     pub(crate) fn serve_tasks_request(&self, request: &TasksRequest) -> Vec<TaskDescription> {

@@ -216,7 +216,7 @@ async fn slow_runtime_does_not_limit_searches_to_one_per_pass() {
 
 #[tokio::test(start_paused = true)]
 async fn lasting_slow_runtime_bounds_the_searches_in_progress() {
-    for (pass_time, expected_count) in [(MILLISECOND, 100), (MILLISECOND * 20, STANDING_COUNT_PER_CORE / 2)] {
+    for (pass_time, expected_count) in [(MILLISECOND, 100), (MILLISECOND * 20, INITIAL_LIMIT_PER_CORE / 8)] {
         let scheduler = create_scheduler(SchedulerConfig::default());
         let (environment, ticket) =
             (&scheduler.environment, scheduler.admit_search(2, SearchPriority::default()).unwrap());
@@ -402,4 +402,69 @@ async fn each_of_several_cores_has_a_second_search_ready() {
     );
     let slots = Vec::from_iter(std::iter::from_fn(|| ticket.acquire_slot(Lane::Inline).now_or_never()));
     assert_eq!(slots.len(), if core_count == 1 { 1 } else { 2 * core_count });
+}
+
+#[tokio::test(start_paused = true)]
+async fn scans_of_bounded_searches_are_refused_behind_a_long_queue() {
+    let scheduler = &create_scheduler(SchedulerConfig::default());
+    let run_leaf = async || {
+        let ticket = scheduler.admit_leaf_request(1, SearchPriority::default())?;
+        ticket.set_bounded(true);
+        ticket.admit_work(MILLISECOND * 40)?;
+        for _ in 0..20 {
+            let _slot = ticket.acquire_slot(Lane::Pool).await;
+            scheduler.environment.sleep(MILLISECOND * 50).await;
+        }
+        ticket.mark_finished();
+        Result::<_>::Ok(scheduler.environment.get_monotonic_time() - ticket.arrival_time)
+    };
+    let leaves =
+        join_all((0..125).map(|number| run_later(scheduler, MILLISECOND * 400 * number, run_leaf()))).await;
+    let durations = Vec::from_iter(leaves.into_iter().flatten());
+    assert!(
+        durations.len() >= 45 && durations.iter().all(|duration| duration.as_secs() < 9),
+        "{durations:?}"
+    );
+}
+
+/// Without API keys each index is a tenant. The overload lasts 15 s, and is followed by half of the capacity.
+#[tokio::test(start_paused = true)]
+async fn overload_by_many_tenants_has_a_short_queue_and_ends_with_the_load() {
+    for is_leaf in [false, true] {
+        let scheduler = &create_scheduler(SchedulerConfig::default());
+        let run_request = async |number: u32| {
+            let ticket =
+                scheduler.admit_request(u64::from(number % 200), SearchPriority::FirstHits, is_leaf)?;
+            ticket.admit_work(Duration::ZERO)?;
+            ticket.measure_phase(Phase::View, scheduler.environment.sleep(MILLISECOND * 20)).await;
+            let _slot = ticket.acquire_slot(Lane::Inline).await;
+            scheduler.environment.sleep(MILLISECOND).await;
+            Result::<_>::Ok(scheduler.environment.get_monotonic_time() - ticket.arrival_time)
+        };
+        let get_arrival_time =
+            |number: u32| MILLISECOND * (number.min(30_000) / 2 + number.saturating_sub(30_000) * 2);
+        let results = join_all(
+            (0..35_000).map(|number| run_later(scheduler, get_arrival_time(number), run_request(number))),
+        )
+        .await;
+        let durations = Vec::from_iter(results[20_000..30_000].iter().flatten());
+        let (answer_count, max_millis) = (durations.len(), durations.iter().max().unwrap().as_millis());
+        assert!(
+            answer_count > 4_500 && max_millis < if is_leaf { 1_000 } else { 600 },
+            "{answer_count} in {max_millis} ms"
+        );
+        assert!(results[31_500..].iter().all(Result::is_ok));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarts_share_one_budget_which_an_overload_lowers() {
+    let scheduler = create_scheduler(SchedulerConfig::default());
+    let count_restarts = || {
+        let ticket = scheduler.admit_search(1, SearchPriority::default()).unwrap();
+        (0..100).take_while(|_| ticket.admit_restart().is_ok()).count()
+    };
+    assert_eq!(count_restarts(), MAX_RESTART_COUNT);
+    scheduler.state.lock().limit.overload.record_refusal(scheduler.environment.get_monotonic_time());
+    assert_eq!(count_restarts(), 1);
 }

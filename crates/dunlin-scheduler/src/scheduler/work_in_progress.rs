@@ -65,6 +65,11 @@ impl WorkInProgress {
         self.max_delay * self.core_count * if is_long { LONG_LIMIT_FACTOR } else { 1 }
     }
 
+    /// If not, no search is refused.
+    pub fn has_overflow(&self) -> bool {
+        self.accounts.iter().any(|account| account.overflow_time.is_some())
+    }
+
     /// Tenants share the cores equally, so a tenant's work takes as many times as long as there are tenants. The new search's
     /// `cost` counts half. Refusing a leaf wastes the other parts of its search, so leaves get twice the limit. Less
     /// urgent work does not count, and a priority without work in progress is not refused for more urgent work.

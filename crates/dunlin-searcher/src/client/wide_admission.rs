@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_core::{Environment, HashMap, Result, TaskGuard, format_error};
+use dunlin_scheduler::{PriorityGate, SearchPriority};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -15,13 +16,16 @@ pub(crate) const MIN_WIDE_INDEX_COUNT: usize = 512;
 const MAX_RUNNING_INDEX_COUNT: usize = 32_768;
 /// A tenant's queue on one node holds this many times as much.
 const QUEUE_FACTOR: usize = 8;
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(8);
-/// The work per index is at a search's start. A longer one mostly waits for the store, and only the scheduler counts it.
-const MAX_PERMIT_DURATION: Duration = Duration::from_secs(2);
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(6);
+/// The work per index is at a search's start. A longer one mostly waits for the store, so it counts separately.
+const MAX_START_DURATION: Duration = Duration::from_secs(2);
+/// The sum over those searches. Further ones keep the permits of their start.
+const MAX_LONG_INDEX_COUNT: usize = MAX_RUNNING_INDEX_COUNT;
 
 /// Each has one permit per index.
 struct TenantPermits {
-    running: Arc<Semaphore>,
+    running: Arc<PriorityGate>,
+    long: Semaphore,
     queued: Semaphore,
 }
 
@@ -31,8 +35,8 @@ pub(crate) struct WideAdmission {
 }
 
 impl WideAdmission {
-    /// The search counts until the guard is dropped, for at most `MAX_PERMIT_DURATION`. Fails with `Overloaded` if the queue
-    /// of `tenant` is full, or after `QUEUE_TIMEOUT`.
+    /// The search counts until the guard is dropped. Fails with `Overloaded` if the queue of `tenant` is full or
+    /// keeps growing, or after `QUEUE_TIMEOUT`.
     pub(crate) async fn admit_search(
         &self,
         environment: &Environment,
@@ -43,7 +47,8 @@ impl WideAdmission {
             let mut tenants = self.tenants.lock();
             tenants.retain(|_, permits| Arc::strong_count(permits) > 1);
             let create_permits = || TenantPermits {
-                running: Arc::new(Semaphore::new(MAX_RUNNING_INDEX_COUNT)),
+                running: PriorityGate::new(environment, MAX_RUNNING_INDEX_COUNT),
+                long: Semaphore::new(MAX_LONG_INDEX_COUNT),
                 queued: Semaphore::new(QUEUE_FACTOR * MAX_RUNNING_INDEX_COUNT),
             };
             tenants.entry(tenant).or_insert_with(|| Arc::new(create_permits())).clone()
@@ -56,15 +61,16 @@ impl WideAdmission {
         };
         let permit_count = index_count.min(MAX_RUNNING_INDEX_COUNT) as u32;
         let queue_permit = permits.queued.try_acquire_many(permit_count).map_err(|_| create_error())?;
-        let permit = environment
-            .run_with_timeout(QUEUE_TIMEOUT, permits.running.clone().acquire_many_owned(permit_count))
-            .await;
-        let permit = permit.ok_or_else(create_error)?;
+        let permit = permits.running.enqueue_search(SearchPriority::default(), index_count, true);
+        let permit =
+            permit.ok_or_else(create_error)?.wait_for_grant(QUEUE_TIMEOUT).await.ok_or_else(create_error)?;
         drop(queue_permit);
         let timer_environment = environment.clone();
         Ok(environment.spawn_guarded_task(async move {
-            timer_environment.sleep(MAX_PERMIT_DURATION).await;
-            drop((permit, permits));
+            timer_environment.sleep(MAX_START_DURATION).await;
+            let _long_permit = permits.long.acquire_many(permit_count).await;
+            drop(permit);
+            std::future::pending().await
         }))
     }
 }
@@ -84,17 +90,15 @@ mod tests {
             let result = admission.admit_search(environment, Some(tenant.to_owned()), 40_000).await;
             (result, (environment.get_monotonic_time() - start_time).as_secs())
         };
-        // No search ends, so each holds its permit for `MAX_PERMIT_DURATION`.
+        // No search ends, so the second keeps the permits of its start.
         let outcomes = join_all(["busy"; 10].into_iter().chain(["other"]).map(admit_search)).await;
         let outcomes = Vec::from_iter(
             outcomes
                 .iter()
                 .map(|(result, seconds)| (result.as_ref().err().map(|error| error.kind), *seconds)),
         );
-        assert_eq!(outcomes[..4], [0, 2, 4, 6].map(|seconds| (None, seconds)));
-        assert_eq!(
-            outcomes[8..],
-            [(Some(ErrorKind::Overloaded), 8), (Some(ErrorKind::Overloaded), 0), (None, 0)]
-        );
+        assert_eq!(outcomes[..2], [0, 2].map(|seconds| (None, seconds)));
+        assert_eq!(outcomes[2..9], [(Some(ErrorKind::Overloaded), 6); 7]);
+        assert_eq!(outcomes[9..], [(Some(ErrorKind::Overloaded), 0), (None, 0)]);
     }
 }

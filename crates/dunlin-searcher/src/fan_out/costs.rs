@@ -45,6 +45,15 @@ impl CostClass {
     }
 }
 
+/// What a search takes once it has passed its gate.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Usage {
+    /// The CPU time on all searchers.
+    pub cost: Duration,
+    /// Without the wait for views.
+    pub duration: Duration,
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Weights {
     /// The share of its cost that a search counts, from `MIN_WEIGHT` to 1.
@@ -61,7 +70,7 @@ impl Default for Weights {
 
 #[derive(Default)]
 pub(super) struct CostModel {
-    mean_costs: HashMap<CostClass, Duration>,
+    mean_usages: HashMap<CostClass, Usage>,
     /// Of the recent searches, those that exceeded `MAX_CORE_WAIT` or were refused by a replica.
     delayed_share: f64,
     weights: Weights,
@@ -70,16 +79,22 @@ pub(super) struct CostModel {
 
 impl CostModel {
     /// 0 for a class that has not run.
-    pub(super) fn get_mean_cost(&self, class: CostClass) -> Duration {
-        self.mean_costs.get(&class).copied().unwrap_or_default()
+    pub(super) fn get_mean_usage(&self, class: CostClass) -> Usage {
+        self.mean_usages.get(&class).copied().unwrap_or_default()
     }
 
-    /// The `cost` of a search without an answer is a lower bound, so it never lowers the mean.
-    pub(super) fn record_cost(&mut self, class: CostClass, cost: Duration, is_answered: bool) {
-        let mean = self.mean_costs.entry(class).or_insert(cost);
-        if is_answered || cost > *mean {
-            *mean = mean.mul_f64(1.0 - SMOOTHING) + cost.mul_f64(SMOOTHING);
+    /// The `usage` of a search without an answer is a lower bound, so it never lowers the mean.
+    pub(super) fn record_usage(&mut self, class: CostClass, usage: Usage, is_answered: bool) {
+        let Usage { cost, duration } = self.mean_usages.entry(class).or_insert(usage);
+        for (mean, value) in [(cost, usage.cost), (duration, usage.duration)] {
+            if is_answered || value > *mean {
+                *mean = mean.mul_f64(1.0 - SMOOTHING) + value.mul_f64(SMOOTHING);
+            }
         }
+    }
+
+    pub(super) fn is_saturated(&self) -> bool {
+        self.delayed_share > 0.5
     }
 
     fn record_delay(&mut self, is_delayed: bool) {
@@ -105,7 +120,7 @@ impl CostModel {
     /// Searches that wait for views or bytes raise no weight, since a tighter bound would only idle the cores.
     pub(super) fn update_weights(&mut self, now: MonotonicTime) -> Weights {
         let elapsed = now - std::mem::replace(&mut self.update_time, now);
-        let exponent = match self.delayed_share > 0.5 {
+        let exponent = match self.is_saturated() {
             // The saturation may be far younger than the previous search.
             true => elapsed.div_duration_f64(WEIGHT_DOUBLING_TIME).min(1.0),
             false => -elapsed.div_duration_f64(WEIGHT_HALVING_TIME),

@@ -35,7 +35,7 @@ use self::background::BackgroundBudget;
 use self::sources::Source;
 use self::tree::FillTree;
 use crate::config::RECENT_SPAN;
-use crate::peers::{FILL_METHOD, Peers, Reply};
+use crate::peers::{FILL_METHOD, Peers, Reply, StoreSaturation};
 use crate::units::SegmentPlacement;
 
 /// The level of a load that has no parent.
@@ -44,6 +44,9 @@ const TOP_LEVEL: u32 = 0;
 const MAX_DISK_READS_PER_ROUND: usize = 16;
 /// Between the checks of a waiting load or search for a saturated store.
 pub(crate) const SATURATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A node's replies report a saturation for this long after one of its loads has met it.
+const SATURATION_REPORT_PERIOD: Duration = Duration::from_secs(1);
 
 /// Where a segment's bytes come from, and which searchers cache them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,9 +116,10 @@ type LoadKey = (SegmentId, ChunkRange, u32, StoreAccess);
 /// A chunk, and the phase that names its source.
 type LoadedChunk = (Bytes, Phase);
 
+#[derive(Default)]
 struct RunningLoad {
-    /// `Ticket::search_id` of the search that started it, or 0.
-    search_id: u64,
+    /// Whether a search that has passed `Ticket::admit_store_wait` has waited for it.
+    is_admitted: bool,
     /// One for each waiting search, which admission bounds.
     senders: Vec<oneshot::Sender<Result<LoadedChunk>>>,
 }
@@ -221,6 +225,8 @@ pub(crate) struct ChunkLoader {
     budget: BackgroundBudget,
     /// The time at which the hedge budget is full again.
     hedge_refill_time: Mutex<MonotonicTime>,
+    /// The latest that a load has met, and when.
+    saturation: Mutex<(StoreSaturation, MonotonicTime)>,
     pub metrics: FillMetrics,
 }
 
@@ -274,6 +280,7 @@ impl ChunkLoader {
             scheduler,
             budget: BackgroundBudget::default(),
             hedge_refill_time: Mutex::default(),
+            saturation: Mutex::default(),
             metrics,
         })
     }
@@ -307,16 +314,26 @@ impl ChunkLoader {
         results
     }
 
-    /// The id of the search that started the most running loads of `reads`.
-    pub(crate) fn find_loading_search(&self, reads: &[ChunkRead]) -> Option<u64> {
-        let (mut tree, mut load_counts) = (self.create_tree(), BTreeMap::<u64, usize>::new());
-        for read in reads {
-            let key = create_load(&mut tree, read).get_load_key();
-            if let Some(load) = self.loads.lock().get(&key) {
-                *load_counts.entry(load.search_id).or_default() += 1;
-            }
+    /// Refuses the search of `ticket` if too many wait for the store, unless that would save none of `reads`.
+    pub(crate) fn admit_reads(
+        &self,
+        ticket: &Ticket,
+        reads: &[ChunkRead],
+        max_search_count: usize,
+    ) -> Result<()> {
+        let mut tree = self.create_tree();
+        let keys = Vec::from_iter(reads.iter().map(|read| create_load(&mut tree, read).get_load_key()));
+        let is_needed_anyway = |key: &LoadKey| {
+            let is_admitted = self.loads.lock().get(key).map(|load| load.is_admitted);
+            is_admitted.unwrap_or_else(|| self.cache.get_from_memory(key.0, key.1).is_some())
+        };
+        if !keys.iter().all(is_needed_anyway) {
+            ticket.admit_store_wait(max_search_count)?;
+            let mut loads = self.loads.lock();
+            keys.iter()
+                .for_each(|key| loads.get_mut(key).into_iter().for_each(|load| load.is_admitted = true));
         }
-        load_counts.into_iter().max_by_key(|(_, count)| *count).map(|(search_id, _)| search_id)
+        Ok(())
     }
 
     /// Once it has waited `stall_timeout` for one chunk, all that have not arrived are `Unavailable`.
@@ -327,7 +344,7 @@ impl ChunkLoader {
         ticket: Option<&Ticket>,
         stall_timeout: Option<Duration>,
     ) -> Vec<Result<Bytes>> {
-        let (mut tree, search_id) = (self.create_tree(), ticket.map_or(0, |ticket| ticket.search_id));
+        let (mut tree, is_admitted) = (self.create_tree(), ticket.is_some_and(Ticket::is_store_waiter));
         let mut new_loads = BTreeMap::<_, Vec<_>>::new();
         let mut waits = Vec::with_capacity(reads.len());
         for read in reads {
@@ -339,10 +356,9 @@ impl ChunkLoader {
             waits.push(Either::Right(receiver));
             let load = create_load(&mut tree, read);
             let mut loads = self.loads.lock();
-            let senders = &mut loads
-                .entry(load.get_load_key())
-                .or_insert(RunningLoad { search_id, senders: Vec::new() })
-                .senders;
+            let running_load = loads.entry(load.get_load_key()).or_default();
+            running_load.is_admitted |= is_admitted;
+            let senders = &mut running_load.senders;
             if senders.is_empty() {
                 self.metrics
                     .missed_bytes
@@ -465,14 +481,17 @@ impl ChunkLoader {
     async fn remove_abandoned_loads(&self, loads: &[ChunkRead]) {
         loop {
             self.peers.environment.sleep(SATURATION_CHECK_INTERVAL).await;
+            let saturation = self.find_store_saturation(loads);
+            if saturation == StoreSaturation::None {
+                continue;
+            }
+            *self.saturation.lock() = (saturation, self.peers.environment.get_monotonic_time());
             let mut senders_by_load = self.loads.lock();
             let mut senders = loads
                 .iter()
                 .filter_map(|load| senders_by_load.get(&load.get_load_key()))
                 .flat_map(|load| &load.senders);
-            if senders.all(oneshot::Sender::is_closed)
-                && loads.iter().any(|load| self.is_store_saturated(&load.source))
-            {
+            if senders.all(oneshot::Sender::is_closed) {
                 return loads.iter().for_each(|load| drop(senders_by_load.remove(&load.get_load_key())));
             }
         }
@@ -481,5 +500,34 @@ impl ChunkLoader {
     pub(crate) fn is_store_saturated(&self, source: &SegmentSource) -> bool {
         let SegmentLocation::Committed { object, .. } = source.location else { return false };
         self.store.are_reads_saturated(&format_data_key(source.segment.shard, object.epoch, object.number))
+    }
+
+    /// The worst that one of `reads` meets.
+    pub(crate) fn find_store_saturation(&self, reads: &[ChunkRead]) -> StoreSaturation {
+        let mut tree = self.create_tree();
+        let find_saturation = |reads: &[ChunkRead]| {
+            let source = &reads[0].source;
+            match self.is_store_saturated(source) {
+                true if self.store.are_reads_paced() => Some(StoreSaturation::Paced),
+                true => Some(StoreSaturation::Queued),
+                false if source.location == SegmentLocation::Fresh => None,
+                false => tree
+                    .find_position(source)
+                    .map(|position| self.peers.get_store_saturation(position.parent.id)),
+            }
+        };
+        reads
+            .chunk_by(|left, right| left.source == right.source)
+            .filter_map(find_saturation)
+            .max()
+            .unwrap_or_default()
+    }
+
+    pub(crate) fn get_recent_saturation(&self) -> StoreSaturation {
+        let (saturation, time) = *self.saturation.lock();
+        match self.peers.environment.get_monotonic_time() - time < SATURATION_REPORT_PERIOD {
+            true => saturation,
+            false => StoreSaturation::None,
+        }
     }
 }

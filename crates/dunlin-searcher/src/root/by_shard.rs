@@ -29,7 +29,7 @@ use crate::units::compute_shard_unit;
 use crate::{SearchResponse, ShardFailure};
 
 /// A longer wait for a view is left to the root, so that it does not look like a slow replica.
-const SHARD_VIEW_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const SHARD_VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl RootSearch<'_> {
     /// Returns `None` if the search must run on the root's own views. A partial result needs those, so a
@@ -50,12 +50,13 @@ impl RootSearch<'_> {
                     ErrorKind::Overloaded | ErrorKind::BodyTooLarge | ErrorKind::Preempted
                 ) =>
             {
-                if error.kind == ErrorKind::Overloaded {
-                    fan_out.record_replica_refusal(self.indexes[0].shards.len());
-                }
                 Err(error)
             }
+            None if !self.options.allow_partial_results => {
+                Err(format_error!(TimedOut, "the search exceeded its timeout"))
+            }
             _ => {
+                self.ticket.admit_restart()?;
                 self.node.metrics.restarts.inc();
                 Ok(None)
             }

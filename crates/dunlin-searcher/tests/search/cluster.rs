@@ -17,6 +17,7 @@ use dunlin_store::layout::format_data_key;
 use dunlin_store::{LatencyProfile, MemoryBackend, Store};
 use parking_lot::Mutex;
 
+use crate::overload::{ReadLimit, ThrottledBackend};
 use crate::owner::{OwnerState, register_owner};
 
 pub const HIT_COUNT: usize = 20;
@@ -49,6 +50,8 @@ pub struct TestCluster {
     pub cache_bytes: u64,
     pub disk_cache_bytes: u64,
     pub store_latency: LatencyProfile,
+    /// Applies to the searchers that are added afterwards.
+    pub read_limit: Option<Arc<ReadLimit>>,
     /// The first owns every shard. The second is an indexer that runs `client`. The rest are `searchers`.
     pub nodes: Vec<TestNode>,
     pub searchers: Vec<Searcher>,
@@ -166,6 +169,7 @@ impl TestCluster {
             cache_bytes: 64 << 20,
             disk_cache_bytes: 0,
             store_latency: LatencyProfile::CLOUD,
+            read_limit: None,
             nodes,
             searchers: Vec::new(),
             rows: BTreeMap::new(),
@@ -190,7 +194,10 @@ impl TestCluster {
                 Some(Arc::new(MemoryDisk::new())),
             );
             let catalog = CatalogClient::new(&environment, node.membership.clone());
-            let store = Store::new(environment.clone(), Arc::new(backend));
+            let store = match self.read_limit.clone() {
+                Some(limit) => Store::new(environment.clone(), Arc::new(ThrottledBackend { backend, limit })),
+                None => Store::new(environment.clone(), Arc::new(backend)),
+            };
             let (membership, config) = (node.membership.clone(), self.config.clone());
             self.searchers.push(Searcher::start(
                 &environment,

@@ -8,6 +8,7 @@ mod faults;
 mod hedging;
 mod index_sets;
 mod offloading;
+mod overload;
 mod owner;
 mod owner_fetches;
 mod phases;
