@@ -1,4 +1,4 @@
-//! What is recorded for the loss of a zone, a brownout and a sudden surge, and their targets.
+//! What is recorded for the loss of a zone, a slow store and a sudden surge, and their targets.
 
 use super::disturbance::{Disturbance, SEARCHER_START_DELAY_MS};
 use super::generator::Exchange;
@@ -43,8 +43,10 @@ pub fn record_disturbed_search(results: &mut Results, exchange: &Exchange, reque
     let (timeline, class) = (results.settings.get_timeline(), exchange.search.class);
     let is_in_period = disturbance.get_period_ms(&timeline).contains(&request.scheduled_ms);
     match disturbance {
-        // The second set of hot services is first searched during the brownout.
-        Disturbance::Brownout if is_in_period && timeline.get_hot_set_index(request.scheduled_ms) == 0 => {
+        // The second set of hot services is first searched during the disturbance.
+        Disturbance::Brownout | Disturbance::SlowDataPrefix
+            if is_in_period && timeline.get_hot_set_index(request.scheduled_ms) == 0 =>
+        {
             results.add_count(
                 Counter::FailedCachedSearches,
                 (class.is_repeated() && exchange.response.is_err()).into(),
@@ -92,10 +94,10 @@ pub fn list_disturbance_figures(results: &Results) -> Vec<Figure> {
                 Figure::new("Zone loss: healthy nodes removed", removed_count, "", AtMost(0.0)),
             ]
         }
-        Some(Disturbance::Brownout) => {
+        Some(Disturbance::Brownout | Disturbance::SlowDataPrefix) => {
             let failure_count = results.get_count(Counter::FailedCachedSearches) as f64;
             vec![Figure::new(
-                "Brownout: failed searches of cached data",
+                "Slow store: failed searches of cached data",
                 Some(failure_count),
                 "",
                 AtMost(0.0),

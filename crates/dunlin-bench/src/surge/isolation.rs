@@ -11,25 +11,40 @@ use super::options::Settings;
 use super::results::{Counter, Results};
 use crate::latency::LatencyHistogram;
 
-/// Of the plateau.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct IngestCosts {
+pub struct PhaseCosts {
     pub acknowledgement_p99_ms: Option<f64>,
     pub cores_per_indexer: Option<f64>,
 }
 
+/// Of the ramp, the plateau and scale-in. New searchers load the indexers most during the ramp.
+pub type IngestCosts = [PhaseCosts; 3];
+
 pub fn measure_ingest_costs(results: &Results) -> IngestCosts {
     let (timeline, exempt_ms) = (results.settings.get_timeline(), results.settings.get_exempt_period_ms());
-    let plateau = (timeline.plateau_start_ms, timeline.scale_in_start_ms);
-    let seconds = ((plateau.0 / 1e3) as usize..(plateau.1 / 1e3) as usize).filter(|&second| {
-        second as f64 * 1e3 >= exempt_ms.end || (second + 1) as f64 * 1e3 <= exempt_ms.start
-    });
-    let histograms = seconds.filter_map(|second| Some(&results.seconds.get(second)?.bulks));
-    let core_count = results.compute_rate(plateau, |sample| sample.indexers.cpu_seconds);
-    IngestCosts {
-        acknowledgement_p99_ms: LatencyHistogram::merge_all(histograms).get_quantile_ms(0.99),
-        cores_per_indexer: core_count.map(|count| count / results.settings.indexer_count as f64),
-    }
+    let times_ms =
+        [timeline.ramp_start_ms, timeline.plateau_start_ms, timeline.scale_in_start_ms, timeline.end_ms];
+    std::array::from_fn(|index| {
+        let phase = (times_ms[index], times_ms[index + 1]);
+        let seconds = ((phase.0 / 1e3) as usize..(phase.1 / 1e3) as usize).filter(|&second| {
+            second as f64 * 1e3 >= exempt_ms.end || (second + 1) as f64 * 1e3 <= exempt_ms.start
+        });
+        let histograms = seconds.filter_map(|second| Some(&results.seconds.get(second)?.bulks));
+        let core_count = results.compute_rate(phase, |sample| sample.indexers.cpu_seconds);
+        PhaseCosts {
+            acknowledgement_p99_ms: LatencyHistogram::merge_all(histograms).get_quantile_ms(0.99),
+            cores_per_indexer: core_count.map(|count| count / results.settings.indexer_count as f64),
+        }
+    })
+}
+
+/// The highest value of `compare_costs` for a phase of `results` and the same phase of its baseline.
+pub fn find_worst_phase(
+    results: &Results,
+    compare_costs: fn(PhaseCosts, PhaseCosts) -> Option<f64>,
+) -> Option<f64> {
+    let phases = measure_ingest_costs(results).into_iter().zip(results.baseline?);
+    phases.filter_map(|(costs, baseline)| compare_costs(costs, baseline)).reduce(f64::max)
 }
 
 /// Reads the `--baseline` of a run with `settings`.

@@ -52,7 +52,7 @@ pub enum Counter {
     Searches,
     FailedSearches,
     FailedNormalPhaseSearches,
-    /// Panels and alerts that failed during a brownout, although they had been repeating before it.
+    /// Panels and alerts that failed during a brownout or with a slow data prefix, although they had been repeating before.
     FailedCachedSearches,
     /// Requests that got status 429 while a disturbance allowed it. They are not counted as failed.
     AllowedRefusals,

@@ -3,7 +3,7 @@
 use super::costs::{FILL_COUNTERS, SENT_BYTE_COUNTERS, Tier, compute_fill_bytes_per_line};
 use super::disturbance::Disturbance;
 use super::disturbance_targets::list_disturbance_figures;
-use super::isolation::measure_ingest_costs;
+use super::isolation::find_worst_phase;
 use super::options::{Profile, Settings};
 use super::query::SearchClass;
 use super::readers::NEW_SEARCHER_WINDOW_MS;
@@ -18,6 +18,8 @@ const MEGABYTE: f64 = (1 << 20) as f64;
 const MAX_SEARCH_SEND_LAG_MS: f64 = 25.0;
 const MAX_BULK_SEND_LAG_MS: f64 = 50.0;
 const WINDOW_SECONDS: usize = 10;
+/// The searchers' CPU time per search on the plateau of `local`, in 0.5.0 (journal/where-time-goes.md).
+const LOCAL_CPU_MS_PER_SEARCH: f64 = 5.4;
 
 /// The targets that depend on the profile, the search rate or the disturbance.
 struct Limits {
@@ -33,6 +35,7 @@ struct Limits {
     worst_acknowledgement_window: Target,
     fill_bytes_per_line: Target,
     view_checks_per_search: Target,
+    cpu_per_search: Target,
 }
 
 impl Limits {
@@ -50,6 +53,7 @@ impl Limits {
         // These runs have a p99 of 250 ms in place of the surge's three latency targets.
         let has_only_p99 =
             is_tripled || matches!(disturbance, Some(Disturbance::Stalls | Disturbance::StickyClients));
+        let class_p99_ms = p99_ms.map(|limit_ms| if limit_ms < 250.0 { 200.0 } else { 500.0 });
         let p99_ms = p99_ms.map(|limit_ms| if has_only_p99 { 250.0 } else { limit_ms });
         let build_target = |limit: Option<f64>| limit.map_or(Target::None, AtMost);
         let build_target_unless =
@@ -62,7 +66,7 @@ impl Limits {
             search_p99: build_target(p99_ms),
             search_p50: build_target(p99_ms.and(Some(20.0)).filter(|_| !has_only_p99)),
             worst_window: build_target(window_ms.filter(|_| !has_only_p99)),
-            class_p99: build_target(p99_ms.map(|limit_ms| if limit_ms < 250.0 { 200.0 } else { 500.0 })),
+            class_p99: build_target(class_p99_ms),
             failed_searches: build_target((!has_unreachable_zone && !has_slow_reads).then_some(0.0)),
             failed_bulks: build_target((!has_unreachable_zone).then_some(0.0)),
             throttled_percent: build_target_unless(Disturbance::OneLimit, 0.1),
@@ -75,6 +79,9 @@ impl Limits {
                 (profile == Profile::Tenth).then_some(700.0)
             }),
             view_checks_per_search: build_target(view_checks),
+            cpu_per_search: build_target(
+                (profile == Profile::Tenth && !settings.is_sparse).then_some(2.0 * LOCAL_CPU_MS_PER_SEARCH),
+            ),
         }
     }
 }
@@ -191,13 +198,12 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
     let reread_mb = last_store.and_then(|store| Some(store.bytes_read_more_than_twice? / MEGABYTE));
     let indexer_count = settings.indexer_count as f64;
     let put_rate = compute_store_rate(|store| Some(store.put_count)).map(|rate| rate / indexer_count);
-    let (costs, baseline) = (measure_ingest_costs(results), results.baseline.unwrap_or_default());
-    let added_bulk_percent = compute_ratio(costs.acknowledgement_p99_ms, baseline.acknowledgement_p99_ms)
-        .map(|ratio| 100.0 * (ratio - 1.0));
-    let added_indexer_percent = costs
-        .cores_per_indexer
-        .zip(baseline.cores_per_indexer)
-        .map(|(cores, baseline)| 100.0 * (cores - baseline));
+    let added_bulk_percent = find_worst_phase(results, |costs, baseline| {
+        Some(100.0 * (costs.acknowledgement_p99_ms? / baseline.acknowledgement_p99_ms? - 1.0))
+    });
+    let added_indexer_percent = find_worst_phase(results, |costs, baseline| {
+        Some(100.0 * (costs.cores_per_indexer? - baseline.cores_per_indexer?))
+    });
     let bulks = [Series::OneServiceBulk, Series::ManyServiceBulk];
     let startup_ms = results.searcher_startup.get_quantile_ms(1.0);
     figures.extend([
@@ -273,7 +279,11 @@ pub fn list_target_figures(results: &Results) -> Vec<Figure> {
     let sent_bytes =
         SENT_BYTE_COUNTERS.iter().map(|name| Tier::Indexers.compute_cost_per_line(results, name)).sum();
     let view_check_count = Tier::Searchers.compute_cost_per_search(results, "view_checks");
+    let cpu_ms = results
+        .compute_search_core_count(plateau)
+        .map(|count| count * 1e3 / (settings.search_rate * SURGE_FACTOR));
     figures.extend([
+        Figure::new("Plateau searcher CPU per search", cpu_ms, "ms", limits.cpu_per_search),
         Figure::new("Searcher fault: p99 of the next 10 s", fault_window_ms, "ms", limits.worst_window),
         Figure::new("Limited store: goodput, of what it allows", goodput_percent, "%", AtLeast(80.0)),
         Figure::new("Fill bytes per ingested line", fill_bytes, "B", limits.fill_bytes_per_line),
@@ -315,7 +325,6 @@ pub fn list_context_figures(results: &Results) -> Vec<Figure> {
         ("Plateau search rate", Some(plateau_rate), "/s"),
         ("Plateau searcher CPU", search_cores, "cores"),
         ("Plateau searches per searcher CPU-second", compute_ratio(Some(plateau_rate), search_cores), ""),
-        ("Plateau searcher CPU per search", compute_ratio(search_cores, Some(plateau_rate / 1e3)), "ms"),
         ("Plateau indexer CPU", results.compute_rate(plateau, |sample| sample.indexers.cpu_seconds), "cores"),
         ("Normal phase, searches up to 1 h: p99", get_p99_ms(Series::NormalPhaseSearch), "ms"),
         ("Searches", get_count(Counter::Searches), ""),

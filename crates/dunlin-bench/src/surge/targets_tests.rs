@@ -2,7 +2,7 @@ use super::costs::{FILL_COUNTERS, format_rpc_table};
 use super::disturbance::{Disturbance, select_slow_nodes};
 use super::disturbance_targets::{CompletedRequest, record_disturbed_search};
 use super::generator::Exchange;
-use super::isolation::read_baseline;
+use super::isolation::{measure_ingest_costs, read_baseline};
 use super::options::{Profile, Settings};
 use super::query::{Search, SearchClass};
 use super::report::{print_report, write_report};
@@ -27,7 +27,7 @@ fn targets_depend_on_profile_rate_and_disturbance() {
     assert_eq!(list_targets(&results), ["<= 100 ms", "<= 500 ms", "<= 200 ms", "<= 350 B"]);
     results.settings.search_rate *= 3.0;
     for results in [results, create_results(Profile::Tenth, Some(Disturbance::Stalls))] {
-        assert_eq!(list_targets(&results), ["<= 250 ms", "", "<= 500 ms", "<= 350 B"]);
+        assert_eq!(list_targets(&results), ["<= 250 ms", "", "<= 200 ms", "<= 350 B"]);
     }
     let results = create_results(Profile::Curlew, None);
     assert_eq!(list_targets(&results), ["<= 250 ms", "<= 1000 ms", "<= 500 ms", "<= 800 B"]);
@@ -70,6 +70,30 @@ fn isolation_is_measured_against_a_run_without_searches_and_not_against_the_cold
         assert_eq!(list_verdicts(&results), [None, None, Some(is_met)]);
         results.baseline = Some(read_baseline(&path, &settings).unwrap());
         assert_eq!(list_verdicts(&results), [Some(is_met); 3]);
+    }
+}
+
+#[test]
+fn isolation_is_judged_in_the_ramp_too() {
+    let mut results = create_ingest_results([350.0; 2], [1.0; 2]);
+    results.baseline = Some(measure_ingest_costs(&results));
+    (100..110).for_each(|second| results.seconds[second].bulks.record_latency(500.0));
+    results.samples[100..]
+        .iter_mut()
+        .for_each(|sample| *sample.indexers.cpu_seconds.as_mut().unwrap() += 300.0);
+    assert_eq!(["CPU over", "p99 over"].map(|name| find_figure(&results, name).is_met), [Some(false); 2]);
+}
+
+#[test]
+fn search_at_tenth_may_cost_twice_as_much_as_at_local() {
+    for (cpu_ms, is_met) in [(10.0, true), (18.6, false)] {
+        let mut results = Results::new(&Settings::for_profile(Profile::Tenth), 0);
+        for second in [180.0, 360.0] {
+            let mut sample = ClusterSample { elapsed_ms: second * 1e3, ..Default::default() };
+            sample.normal_searchers.cpu_seconds = Some(second * 3.0 * cpu_ms);
+            results.samples.push(sample);
+        }
+        assert_eq!(find_figure(&results, "CPU per search").is_met, Some(is_met));
     }
 }
 
@@ -154,7 +178,7 @@ fn one_node_in_20_is_slow_and_at_least_one() {
 
 #[test]
 fn refused_search_misses_only_the_disturbance_target_that_covers_it() {
-    use Disturbance::{Brownout, SuddenSurge, ZoneCutOff};
+    use Disturbance::{Brownout, SlowDataPrefix, SuddenSurge, ZoneCutOff};
     use SearchClass::{Newest, Panel};
     for (disturbance, class, backend_index, scheduled_ms, name, is_missed) in [
         (ZoneCutOff, Newest, 1, 215_900.0, "slowest request via", true),
@@ -163,6 +187,8 @@ fn refused_search_misses_only_the_disturbance_target_that_covers_it() {
         (Brownout, Panel, 0, 220_000.0, "of cached data", true),
         (Brownout, Panel, 0, 271_000.0, "of cached data", false),
         (Brownout, Newest, 0, 220_000.0, "of cached data", false),
+        (SlowDataPrefix, Panel, 0, 240_000.0, "of cached data", true),
+        (SlowDataPrefix, Newest, 0, 240_000.0, "of cached data", false),
         (SuddenSurge, Newest, 0, 114_000.0, "first-time", true),
         (SuddenSurge, Panel, 0, 114_000.0, "first-time", false),
         (SuddenSurge, Panel, 0, 114_000.0, "slowest refusal", true),
