@@ -7,7 +7,7 @@
 - **Failed attempt.** At first that timeout also ended a bulk's longer wait, although its upload could still succeed. Now only other failures do.
 - **Cost.** One more PUT for each upload that times out. [A later fix](store-latency-hides-hung-uploads.md) allows for the store's latency. The timeout still grows by 1 s per 100 KB.
 - **Test.** `hung_large_uploads_delay_ejection.py` and `reports_hung_large_uploads_although_small_ones_succeed`.
-- **Open.** If each PUT of one indexer runs at 5 KB/s, writes failed for 42 and 56 s, against 18 s before that fix: `slow_connections_delay_ejection.py`.
+- **A later bug.** If each PUT of one indexer ran at 5 KB/s, writes failed for 42 and 56 s. [A comparison with a peer](../upload-comparison.md) takes that to 12 s: `reports_a_fault_that_a_peer_lacks_until_it_ends`.
   A stricter probe was rejected without a run: six uploads that share the supported 32 KiB/s have the same rate. It takes a comparison between indexers.
   The leader's two comparisons were also rejected without a run. A report of failing uploads makes every other indexer send 220 KiB of probes every few seconds, which would starve a store of 32 KiB/s.
   A probe's duration, reported as that of an upload, would be compared with the others' small slots, and eject the busiest indexer of a slow store.

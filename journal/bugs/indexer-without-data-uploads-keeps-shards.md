@@ -7,5 +7,5 @@
   count as failing uploads. The others then probe too, and shards move only to one whose probe passes.
 - **Twin.** An indexer's count of relapses never fell, so one fault a day ended in delays of an hour. It is now cleared after 10 minutes without an isolation.
 - **Cost, by design.** 12 requests every 2 s for each indexer while uploads are in doubt. A move for failing log uploads waits up to 2 s longer, for the successor's probe.
-- **Not covered.** A fault that passes the probes' 20 KiB and refuses only larger objects.
+- **Later fix.** [A comparison with a peer](../upload-comparison.md) covers a fault that passes the probes' 20 KiB.
 - **Tests.** `tests/reproductions/indexer_without_data_uploads_keeps_shards.py`, the scenarios `commit-uploads-fail` and `all-commit-uploads-fail`, and `lasting_faults.rs` in `dunlin-cluster`.

@@ -1,7 +1,7 @@
-# A point in time fails to open for over 30 s while an indexer's commits hang (open)
+# A point in time failed to open for over 30 s while an indexer's commits hung
 
-- **Found by** an independent model's review of changed fault tests, in simulation only. `commit-uploads-fail` checked no request for 60 s, while the manual allows failures for 30 s.
-- **Symptom.** In `dunlin-sim --scenario commit-uploads-fail --seed 9`, a request that opens a point in time 39.8 s into the fault gets 503 after 8 s. No other of the seeds 0 to 29 has such a failure.
-- **Cause.** The store loses only the indexer's PUTs of heads. Its first swaps fail 22 s into the fault, it is isolated after 46 s, and a successor serves after 48 s.
-- **No fix was attempted.** The scenario now requires every other kind of request to succeed from 30 s on, which holds for those 30 seeds.
-- **Test.** `points_in_time_open_30_seconds_after_commit_uploads_begin_to_fail` is expected to fail. It runs `head-uploads-lost`, which opens points in time from 30 s on.
+- **Found by** an independent model's review of changed fault tests, in simulation only.
+- **Symptom.** In 40 seeds of `head-uploads-lost`, the last failed request to open one was sent up to 37 s into the fault. The manual allows 30 s.
+- **Cause.** Probes started only after a swap had failed, which takes 15 s, and then needed three rounds of 5 s.
+- **Fix.** A head that is unanswered for 4 s starts [a comparison with a peer](../upload-comparison.md), which has the cost.
+- **Test.** `points_in_time_open_30_seconds_after_commit_uploads_begin_to_fail`.

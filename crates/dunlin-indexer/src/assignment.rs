@@ -4,7 +4,7 @@
 //! shards that are still assigned are taken over from it as from any other node's.
 //!
 //! A takeover needs both prefixes of a stream. So when one is slow or refuses uploads, the node starts a stream without it, and hands its
-//! shards over to itself as in a planned move. The old stream is not truncated meanwhile.
+//! shards over to itself as in a planned move. The old stream is not truncated meanwhile. If both fail, it releases them at once.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -131,6 +131,7 @@ pub(crate) async fn run_streams(node: Arc<Node>) {
         stream = supervise_streams => stream,
         never = node.segments.adjust_rates(&node.config) => match never {},
         never = upload_monitor.run_probes(&node) => match never {},
+        never = upload_monitor.run_comparisons(&node) => match never {},
         never = run_stream_sweeps(&node) => match never {},
         never = run_standby(&node) => match never {},
     };
@@ -230,20 +231,39 @@ impl Supervisor {
             |stripe| self.lagging_stripe.filter(|lag| lag.0 == stripe).unwrap_or((stripe, now));
         self.lagging_stripe = self.log.find_lagging_stripe().map(continue_lag);
         // A running takeover would claim its shard with the old stream.
-        if let Some((stripe, lag_time)) = self.lagging_stripe
+        let may_hand_over = self.previous_tasks.is_empty()
+            && !node.is_draining()
+            && self.tasks.keys().all(|&shard| node.get_served_shard(shard).is_ok());
+        let (stream, is_unused) =
+            (self.log.get_stream_id(), self.log.get_durable_position() == LogPosition::default());
+        if self.log.is_blocked() && (may_hand_over || is_unused) {
+            tracing::warn!(%stream, "replacing a log stream with two failing prefixes");
+            self.replace_stream(self.log.start_disjoint_replacement());
+        } else if let Some((stripe, lag_time)) = self.lagging_stripe
             && now >= lag_time + SLOW_STRIPE_TIMEOUT
             && (now >= self.next_replacement_time || self.log.is_first_store_failure(stripe))
-            && self.previous_tasks.is_empty()
-            && !node.is_draining()
-            && self.tasks.keys().all(|&shard| node.get_served_shard(shard).is_ok())
+            && may_hand_over
         {
-            tracing::warn!(stream = %self.log.get_stream_id(), stripe, "replacing a log stream with a slow prefix");
-            self.previous_tasks.extend(std::mem::take(&mut self.tasks).into_values());
-            self.previous_stream = Some(self.log.get_stream_id());
-            self.log = self.log.start_replacement(stripe);
-            (self.start_time, self.blanked_position) = (now, FIRST_RECORD_POSITION);
+            tracing::warn!(%stream, stripe, "replacing a log stream with a slow prefix");
+            self.replace_stream(self.log.start_replacement(stripe));
             self.next_replacement_time = now + STREAM_REPLACEMENT_INTERVAL;
         }
+        // A planned handover would wait for the old stream.
+        for shard in self.node.list_shards() {
+            if shard.log.get_stream_id() != self.log.get_stream_id() && shard.log.is_blocked() {
+                shard.request_release();
+            }
+        }
+    }
+
+    fn replace_stream(&mut self, log: LogWriter) {
+        let (tasks, old_log) = (std::mem::take(&mut self.tasks), std::mem::replace(&mut self.log, log));
+        // No takeover claims a shard before its stream has confirmed a slot.
+        if old_log.get_durable_position() > LogPosition::default() {
+            self.previous_tasks.extend(tasks.into_values());
+            self.previous_stream = Some(old_log.get_stream_id());
+        }
+        (self.start_time, self.blanked_position) = (self.node.get_time(), FIRST_RECORD_POSITION);
     }
 
     fn follow_assignment(&mut self, cluster: &ClusterState, expected_shards: &[ShardId]) {

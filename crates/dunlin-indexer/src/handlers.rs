@@ -19,6 +19,7 @@ use crate::handover::HandoverRequest;
 use crate::node::Node;
 use crate::shard::Shard;
 use crate::standby::{IdHashPartsRequest, serve_hash_parts};
+use crate::upload_monitor::{UploadProbeRequest, answer_probe_request};
 
 fn register_handler<R: Rpc, F>(node: &Arc<Node>, server: &RpcServer, handler: fn(Arc<Node>, R) -> F)
 where
@@ -159,6 +160,9 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
     });
     register_handler(node, server, |node, request: IdHashPartsRequest| async move {
         Ok(serve_hash_parts(&*node.get_served_shard(request.shard)?, request))
+    });
+    register_handler(node, server, |node, request: UploadProbeRequest| async move {
+        answer_probe_request(&node, request).await
     });
     register_handler(node, server, |node, request: ShardStatusRequest| async move {
         let shards = node.list_shards();

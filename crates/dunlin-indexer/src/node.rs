@@ -91,6 +91,8 @@ pub(crate) struct Node {
     pub damaged_histories: Mutex<BTreeSet<ShardId>>,
     /// The last stream that has passed `retirement::approve_stream`.
     pub approved_stream: tokio::sync::Mutex<Option<StreamId>>,
+    /// Held during an upload probe for another indexer.
+    pub peer_probe_lock: tokio::sync::Mutex<()>,
     pub is_draining: AtomicBool,
     /// Wakes the assignment loop.
     pub assignment_signal: Notify,
@@ -155,6 +157,7 @@ impl Node {
             recovery: Recovery::default(),
             damaged_histories: Mutex::default(),
             approved_stream: Default::default(),
+            peer_probe_lock: Default::default(),
             config,
             is_draining: AtomicBool::new(false),
             assignment_signal: Notify::new(),

@@ -23,6 +23,7 @@ mod fencing;
 mod format;
 mod metrics;
 mod pacing;
+mod prefix_probes;
 mod prefixes;
 mod probe;
 mod replay;

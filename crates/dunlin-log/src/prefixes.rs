@@ -20,17 +20,20 @@ pub(crate) fn find_avoidable_store(store: &Store, prefix_index: u64) -> Option<u
 }
 
 /// `failed_store_indexes` starts with the latest failure. As many of them as possible are avoided, in that order.
+/// The prefixes at `slow_indexes` are never used, and those at `failing_indexes` only if there is no other choice.
 pub(crate) fn generate_stream_id(
     environment: &Environment,
     store: &Store,
-    slow_prefix_index: Option<u64>,
+    slow_indexes: &[u64],
+    failing_indexes: &[u64],
     failed_store_indexes: &[usize],
 ) -> StreamId {
     let random = environment.generate_random_u64();
-    let is_fast = |index| Some(index) != slow_prefix_index;
+    let is_fast = |index| !slow_indexes.contains(&index);
     let is_available = |index| {
-        find_avoidable_store(store, index)
-            .is_none_or(|index| store.get_store_silence_duration(index) < MIN_OUTAGE_DURATION)
+        !failing_indexes.contains(&index)
+            && find_avoidable_store(store, index)
+                .is_none_or(|index| store.get_store_silence_duration(index) < MIN_OUTAGE_DURATION)
     };
     let choose_id = |avoided_count: usize| {
         let is_writable = |index| {

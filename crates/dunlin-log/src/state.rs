@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 
 use crate::format::{self, MAX_GROUP_BYTES, ObjectHeader, RecordGroup, ShardTail, SlotExtent};
 use crate::pacing::{RecentBytes, UploadDuration};
+use crate::prefix_probes::PrefixEvidence;
 use crate::upload_health::UploadHealth;
 use crate::{LogPayload, LogPosition, WINDOW};
 
@@ -98,6 +99,7 @@ pub(crate) struct WriterState {
     pub truncated_slot: u64,
     pub upload_duration: UploadDuration,
     pub upload_health: UploadHealth,
+    pub prefixes: PrefixEvidence,
     /// The start of the oldest running upload above `confirmed`.
     pub oldest_attempt_time: Option<MonotonicTime>,
     /// Whether an upload that has timed out is still running.

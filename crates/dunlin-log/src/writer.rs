@@ -18,7 +18,7 @@ use crate::format::ShardTail;
 use crate::pacing::CONGESTED_UPLOAD_DURATION;
 use crate::prefixes::{find_avoidable_store, generate_stream_id};
 use crate::state::WriterState;
-use crate::{LogMetrics, LogPayload, LogPosition, probe, truncation, upload};
+use crate::{LogMetrics, LogPayload, LogPosition, prefix_probes, probe, truncation, upload};
 
 /// A longer gap between the starts of two successful probes was an outage.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(2);
@@ -48,7 +48,7 @@ impl Default for LogConfig {
     }
 }
 
-/// What the handle and its four background tasks share.
+/// What the handle and its background tasks share.
 pub(crate) struct Stream {
     pub id: StreamId,
     pub environment: Environment,
@@ -145,13 +145,17 @@ pub struct LogWriter {
 impl LogWriter {
     /// Starts a new stream. It writes nothing until a record or barrier is appended.
     pub fn start(environment: &Environment, store: &Store, config: LogConfig, metrics: LogMetrics) -> Self {
-        let id = generate_stream_id(environment, store, None, &[]);
+        let id = generate_stream_id(environment, store, &[], &[], &[]);
         Self::start_stream(id, Vec::new(), environment, store, config, metrics)
     }
 
-    /// The stripe whose probes lag behind the other's, or else the one whose uploads alone fail, if any.
+    /// The stripe whose probes lag behind the other's, or else the one whose uploads alone fail, if any. `None` too
+    /// if at most one prefix works, since no other stream would do better.
     pub fn find_lagging_stripe(&self) -> Option<usize> {
         let state = self.stream.state.lock();
+        if state.prefixes.failing_indexes.len() as u64 + 1 >= layout::LOG_PREFIX_COUNT {
+            return None;
+        }
         let list_stripes = || layout::list_stripes(self.stream.id);
         (list_stripes().find(|&stripe| state.is_lagging(stripe)))
             .or_else(|| list_stripes().find(|&stripe| state.upload_health.is_stripe_failing(stripe)))
@@ -160,6 +164,16 @@ impl LogWriter {
     /// Whether every upload has failed for some seconds, other than by throttling.
     pub fn has_failing_uploads(&self) -> bool {
         self.stream.state.lock().upload_health.is_stream_failing()
+    }
+
+    /// Whether neither prefix of the stream accepts uploads, while another does.
+    pub fn is_blocked(&self) -> bool {
+        self.stream.state.lock().prefixes.is_blocked()
+    }
+
+    /// When a prefix of the stream last answered one of the small uploads that accompany a stalled one.
+    pub fn get_upload_response_time(&self) -> MonotonicTime {
+        self.stream.state.lock().prefixes.response_time
     }
 
     /// Whether an upload that has timed out is still running, and may only be slow.
@@ -198,16 +212,28 @@ impl LogWriter {
     /// Starts a new stream that does not use the prefix of this one's `slow_stripe`. It avoids that prefix's whole store
     /// if that is failing, and the stores that earlier streams have left.
     pub fn start_replacement(&self, slow_stripe: usize) -> Self {
-        let Stream { id, environment, store, config, metrics, .. } = &*self.stream;
-        let slow_prefix_index = layout::get_log_prefix_index(*id, slow_stripe);
+        self.replace_stripes(&[slow_stripe])
+    }
+
+    /// As [`Self::start_replacement`] for both stripes.
+    pub fn start_disjoint_replacement(&self) -> Self {
+        self.replace_stripes(&Vec::from_iter(layout::list_stripes(self.stream.id)))
+    }
+
+    fn replace_stripes(&self, stripes: &[usize]) -> Self {
+        let Stream { id, environment, store, config, metrics, state, .. } = &*self.stream;
         let mut failed_store_indexes = self.stream.failed_store_indexes.clone();
-        if let Some(index) = self.find_failing_store(slow_stripe) {
+        for index in stripes.iter().filter_map(|&stripe| self.find_failing_store(stripe)) {
             failed_store_indexes.retain(|&other| other != index);
             failed_store_indexes.insert(0, index);
             // A shard moves to the new stream only after two fast commits.
             failed_store_indexes.iter().for_each(|&index| store.avoid_store(index));
         }
-        let id = generate_stream_id(environment, store, Some(slow_prefix_index), &failed_store_indexes);
+        let slow_indexes =
+            Vec::from_iter(stripes.iter().map(|&stripe| layout::get_log_prefix_index(*id, stripe)));
+        let failing_indexes = state.lock().prefixes.failing_indexes.clone();
+        let id =
+            generate_stream_id(environment, store, &slow_indexes, &failing_indexes, &failed_store_indexes);
         Self::start_stream(id, failed_store_indexes, environment, store, config.clone(), metrics.clone())
     }
 
@@ -238,9 +264,10 @@ impl LogWriter {
         let task_stream = stream.clone();
         let task = environment.spawn_guarded_task(async move {
             let stream = &*task_stream;
-            let tasks = futures::future::join4(
+            let tasks = futures::future::join5(
                 upload::run_uploads(stream),
                 upload::run_idle_probes(stream),
+                prefix_probes::run_prefix_probes(stream),
                 probe::run_probes(stream),
                 truncation::run_truncation(stream),
             );

@@ -33,7 +33,7 @@ pub enum Defect {
     DeleteFences,
     DeleteBeforeCommitIsConfirmed,
     ResumeAfterUndecidedRelease,
-    ReleaseWithUnconfirmedRecords,
+    ReleaseOmitsUnconfirmedRecords,
     SwapWithoutFencingNewOwner,
     ClaimForgetsEarlierStreams,
     SweepNamedStream,

@@ -49,7 +49,7 @@ impl OwnershipModel {
     fn add_head_steps(&self, state: &State, index: usize, next_states: &mut Vec<State>) {
         let node = &state.nodes[index];
         let committed = node.recovered | collect_records(index, 1, node.confirmed_slot);
-        let release = Head { starts: [None; PARTICIPANT_COUNT], committed, ..node.head };
+        let mut release = Head { starts: [None; PARTICIPANT_COUNT], committed, ..node.head };
         let mut commit = release;
         commit.starts[index] = node.head.starts[index].max(Some(node.confirmed_slot + 1));
         match node.pending_swap {
@@ -58,14 +58,13 @@ impl OwnershipModel {
                     next_states
                         .push(state.apply_change(|next| next.nodes[index].pending_swap = Some(commit)));
                 }
-                if node.confirmed_slot == node.started_slot
-                    || self.has_defect(Defect::ReleaseWithUnconfirmedRecords)
-                {
-                    next_states.push(state.apply_change(|next| {
-                        next.nodes[index].pending_swap = Some(release);
-                        next.nodes[index].phase = Phase::Releasing;
-                    }));
+                if !self.has_defect(Defect::ReleaseOmitsUnconfirmedRecords) {
+                    release.committed |= collect_records(index, 1, node.started_slot);
                 }
+                next_states.push(state.apply_change(|next| {
+                    next.nodes[index].pending_swap = Some(release);
+                    next.nodes[index].phase = Phase::Releasing;
+                }));
             }
             None => {}
             // A swap that can no longer succeed stays pending: its sender has not heard of the failure.

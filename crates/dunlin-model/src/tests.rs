@@ -70,7 +70,7 @@ fn removing_any_rule_violates_a_property() {
         (DeleteFences, [1, 1, 0], 0),
         (DeleteBeforeCommitIsConfirmed, [2, 0, 0], 0),
         (ResumeAfterUndecidedRelease, [1, 0, 0], 0),
-        (ReleaseWithUnconfirmedRecords, [1, 0, 0], 0),
+        (ReleaseOmitsUnconfirmedRecords, [1, 0, 0], 0),
         (SwapWithoutFencingNewOwner, [1, 1, 0], 0),
         (ClaimForgetsEarlierStreams, [1, 0, 0], 0),
         (SweepNamedStream, [1, 0, 0], 0),

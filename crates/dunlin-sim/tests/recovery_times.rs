@@ -2,10 +2,8 @@
 
 use dunlin_sim::{Scenario, run_seed};
 
-/// Expected failure: see `journal/bugs/point-in-time-fails-over-30-seconds-without-commits.md`. It stops at the first
-/// seed that fails.
+/// See `journal/bugs/point-in-time-fails-over-30-seconds-without-commits.md`.
 #[test]
-#[should_panic(expected = "OpenPointInTime failed")]
 fn points_in_time_open_30_seconds_after_commit_uploads_begin_to_fail() {
     for seed in 0..40 {
         let report = run_seed(seed, Some(Scenario::HeadUploadsLost));

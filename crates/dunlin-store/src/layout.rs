@@ -145,6 +145,10 @@ pub fn get_log_prefix_index(stream: StreamId, stripe: usize) -> u64 {
     (stream.0 as u64).wrapping_add(distance.wrapping_mul(stripe as u64)) % LOG_PREFIX_COUNT
 }
 
+pub fn list_log_prefix_indexes(stream: StreamId) -> Vec<u64> {
+    list_stripes(stream).map(|stripe| get_log_prefix_index(stream, stripe)).collect()
+}
+
 /// The list prefix of one stripe's slots and seal marker.
 pub fn format_stripe_prefix(stream: StreamId, stripe: usize) -> String {
     format!("log-{}/{stream}/", get_log_prefix_index(stream, stripe))

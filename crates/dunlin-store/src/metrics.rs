@@ -12,6 +12,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 
 use crate::backend::*;
+use crate::stalled_uploads::{StalledUploads, UploadSample};
 
 type CounterFamily = Family<[(&'static str, &'static str); 1], Counter>;
 
@@ -43,6 +44,7 @@ pub(crate) struct MeteredBackend {
     bytes_written: Counter,
     /// By index in `backend`'s stores: whether it rejected the last delete that it decided.
     delete_rejections: Vec<Arc<AtomicBool>>,
+    pub(crate) stalled_uploads: Arc<StalledUploads>,
 }
 
 impl MeteredBackend {
@@ -58,6 +60,7 @@ impl MeteredBackend {
             environment: environment.clone(),
             delete_rejections: (0..backend.list_endpoints().len().max(1)).map(|_| Arc::default()).collect(),
             backend,
+            stalled_uploads: Arc::default(),
             requests: register_family("store_requests", "Requests sent to the store"),
             errors,
             bytes_read: register_counter("store_read_bytes", "Bytes received from the store"),
@@ -103,8 +106,18 @@ impl StoreBackend for MeteredBackend {
     }
 
     async fn put_object(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> BackendResult<ETag> {
-        self.bytes_written.inc_by(count_bytes(&body));
-        self.count_request("put", self.backend.put_object(key, body, condition)).await
+        use BackendError::{PreconditionFailed, Race, Throttled};
+        let upload = UploadSample { key: key.to_owned(), byte_count: count_bytes(&body) };
+        self.bytes_written.inc_by(upload.byte_count);
+        let class = upload.classify_upload();
+        if let Some(class) = class {
+            self.stalled_uploads.record_start(class, upload, self.environment.get_monotonic_time());
+        }
+        let result = self.count_request("put", self.backend.put_object(key, body, condition)).await;
+        if let (Some(class), Ok(_) | Err(PreconditionFailed | Race | Throttled)) = (class, &result) {
+            self.stalled_uploads.record_response(class);
+        }
+        result
     }
 
     async fn list_page(&self, prefix: &str, start_after: Option<&str>) -> BackendResult<ListPage> {

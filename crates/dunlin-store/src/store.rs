@@ -24,6 +24,7 @@ use crate::metrics::{MeteredBackend, count_bytes};
 use crate::prefix_health::PrefixHealth;
 use crate::read_pacer::ReadPacer;
 use crate::retry::Retrier;
+use crate::stalled_uploads::StalledUploads;
 
 /// A takeover has no other source for a manifest page or a checkpoint, so it waits for a slow prefix.
 const WHOLE_DATA_OBJECT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -340,6 +341,10 @@ impl Store {
 
     pub(crate) fn is_upload_congested(&self) -> bool {
         self.0.retrier.is_upload_congested.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn get_stalled_uploads(&self) -> &StalledUploads {
+        &self.0.metered_backend.stalled_uploads
     }
 
     /// Whether some store has rejected a delete, as it does without `s3:DeleteObject`, and accepted none since.

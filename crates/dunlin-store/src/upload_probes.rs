@@ -8,17 +8,24 @@ use bytes::Bytes;
 use futures::future::join_all;
 
 use crate::layout::{DATA_PREFIX_COUNT, HEADS_PREFIX};
-use crate::{BackendError, ETag, PutCondition, Store};
+use crate::stalled_uploads::UploadKind;
+use crate::{BackendError, ETag, PutCondition, Store, UploadSample};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// It takes several full-size packets.
 static PROBE_BODY: [u8; 20 << 10] = [0; _];
+/// A longer upload is probed with this length.
+const MAX_PROBE_BYTES: u64 = 32 << 20;
+
+fn format_head_probe_key() -> String {
+    format!("{HEADS_PREFIX}probe/head")
+}
 
 impl Store {
     /// Whether the prefix of the heads, and any data prefix, answer an upload. New objects avoid the other data prefixes.
     /// `None` if they do not, but the cause may be a congested network or a failure of reads too.
     pub async fn probe_uploads(&self) -> Option<bool> {
-        let head_key = format!("{HEADS_PREFIX}probe/head");
+        let head_key = format_head_probe_key();
         let data_probes = (0..DATA_PREFIX_COUNT)
             .map(|index| self.probe_upload(format!("data-{index}/probe"), PROBE_TIMEOUT));
         let read = self.get_backend().get_object(&head_key, None);
@@ -35,18 +42,43 @@ impl Store {
 
     /// Whether the store answers an upload to `key` within `timeout`. No object may have that key.
     pub async fn probe_upload(&self, key: String, timeout: Duration) -> bool {
-        self.send_probe_body(key, &PROBE_BODY, timeout).await
+        self.probe_upload_length(key, PROBE_BODY.len() as u64, timeout).await
     }
 
     /// As [`Self::probe_upload`] with a body of one byte, whose duration does not depend on the bandwidth.
     pub async fn probe_upload_latency(&self, key: String, timeout: Duration) -> bool {
-        self.send_probe_body(key, &PROBE_BODY[..1], timeout).await
+        self.probe_upload_length(key, 1, timeout).await
     }
 
-    async fn send_probe_body(&self, key: String, body: &'static [u8], timeout: Duration) -> bool {
+    /// The uploads that have been unanswered for `duration`. A congested log explains that of any other object.
+    pub fn list_stalled_uploads(&self, duration: Duration) -> Vec<UploadSample> {
+        let start_time = self.get_environment().get_monotonic_time() - duration;
+        let is_included = |kind| kind == UploadKind::Slot || !self.is_upload_congested();
+        self.get_stalled_uploads().list_uploads(start_time, is_included)
+    }
+
+    pub fn forget_stalled_upload(&self, upload: &UploadSample) {
+        self.get_stalled_uploads().remove_upload(upload);
+    }
+
+    /// As [`Self::probe_upload`], with the prefix and the length of `sample`.
+    pub async fn probe_similar_upload(&self, sample: &UploadSample, timeout: Duration) -> bool {
+        let key = match (sample.classify_upload(), sample.key.split_once('/')) {
+            (Some((UploadKind::Head, _)), _) => format_head_probe_key(),
+            (Some(_), Some((prefix, _))) => format!("{prefix}/probe"),
+            _ => return false,
+        };
+        self.probe_upload_length(key, sample.byte_count, timeout).await
+    }
+
+    /// As [`Self::probe_upload`] with a body of `byte_count` bytes.
+    pub async fn probe_upload_length(&self, key: String, byte_count: u64, timeout: Duration) -> bool {
+        let byte_count = byte_count.min(MAX_PROBE_BYTES) as usize;
+        let get_part = |offset| Bytes::from_static(&PROBE_BODY[..PROBE_BODY.len().min(byte_count - offset)]);
+        let body = (0..byte_count).step_by(PROBE_BODY.len()).map(get_part).collect();
         let (environment, backend) = (self.get_environment(), self.get_backend());
         let condition = PutCondition::IfMatch(ETag("\"0\"".to_owned()));
-        let upload = backend.put_object(&key, vec![Bytes::from_static(body)], condition);
+        let upload = backend.put_object(&key, body, condition);
         match environment.run_with_timeout(timeout, upload).await {
             // A store may ignore the condition for a missing key.
             Some(Ok(_)) => {

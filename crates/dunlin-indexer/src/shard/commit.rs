@@ -1,8 +1,8 @@
 //! Commits: upload bundles and manifest pages, swap the head, then publish locations, and truncate once it is copied.
 //!
-//! Invariants: a head holds only durable operations. An upload is repeated under new names until it succeeds, and
-//! a swap with the same bytes until it is decided, so an owner never abandons a commit. Losing a swap means that the
-//! shard was taken over.
+//! Invariants: a head that names a stream holds only durable operations. An upload is repeated under new names until it
+//! succeeds, and a swap with the same bytes until it is decided. Only a release abandons a commit, before its swap, and
+//! the final commit then includes it. Losing a swap means that the shard was taken over.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -107,6 +107,8 @@ struct Snapshot {
 
 pub(super) struct UploadedCommit {
     pub head: Head,
+    /// `head` may reveal the operations up to this position.
+    last_position: Option<LogPosition>,
     uploads: Vec<Upload>,
     object_changes: ObjectChanges,
 }
@@ -296,8 +298,12 @@ impl Shard {
         self.swap_commit(committer, commit).await
     }
 
+    /// Does nothing if a release is requested before the log has confirmed the operations of `commit`.
     pub(super) async fn swap_commit(&self, committer: &mut Committer, commit: UploadedCommit) -> Result<()> {
-        let (node, UploadedCommit { head, uploads, object_changes }) = (&self.node, commit);
+        let (node, UploadedCommit { head, last_position, uploads, object_changes }) = (&self.node, commit);
+        if !self.wait_for_log_unless_released(last_position).await? {
+            return Ok(());
+        }
         let (swap_time, content) = (node.get_time(), head.encode()?);
         let SwapOutcome::Swapped(etag) =
             node.swap_head(self.id, Some(&committer.etag), content.clone()).await
@@ -369,7 +375,6 @@ impl Shard {
         for object in [self.upload_pages(committer).await?, replaced_checkpoints].concat() {
             object_changes.replaced_pages.extend([object, compute_mirror_id(self.id, object)]);
         }
-        self.wait_until_durable(last_position).await?;
 
         let stream =
             StreamReference { stream: self.log.get_stream_id(), epoch: self.epoch, start: replay_start };
@@ -392,7 +397,7 @@ impl Shard {
             page_end_times: committer.manifest.list_page_end_times(),
             recent_changes: committer.manifest.list_recent_changes(),
         };
-        Ok(UploadedCommit { head, uploads, object_changes })
+        Ok(UploadedCommit { head, last_position, uploads, object_changes })
     }
 
     /// Gives each of `uploads` its final location, and returns the durable bundles.

@@ -4,6 +4,7 @@
 //! slow. If the shard is already assigned elsewhere, it stops serving first.
 //!
 //! Invariant: once the release has begun, this ownership never serves again, whatever becomes of its swap.
+//! The final head holds every logged operation, confirmed or not, so a release needs no working log.
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,6 +12,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dunlin_core::{HashSet, Result, SequenceNumber, format_error};
+use dunlin_log::LogPosition;
 use dunlin_store::SwapOutcome;
 
 use super::commit::UploadedCommit;
@@ -52,6 +54,16 @@ impl Shard {
     pub(crate) fn request_release(&self) {
         if !self.release.is_requested.swap(true, Ordering::AcqRel) {
             self.request_commit();
+            self.progress_signal.notify_waiters();
+        }
+    }
+
+    /// Returns false if a release is requested before `position` is durable.
+    pub(super) async fn wait_for_log_unless_released(&self, position: Option<LogPosition>) -> Result<bool> {
+        tokio::select! {
+            biased;
+            result = self.wait_until_durable(position) => result.map(|()| true),
+            result = self.wait_until(|| self.release.is_requested()) => result.map(|()| false),
         }
     }
 
@@ -98,14 +110,17 @@ impl Shard {
         let upload = async {
             // Views are still served, and may hold only durable operations.
             let last_position = self.state.lock().get_last_position();
-            self.wait_until_durable(last_position).await?;
-            self.upload_final_commit(committer, applied_sequence).await
+            match self.wait_for_log_unless_released(last_position).await? {
+                true => self.upload_final_commit(committer, applied_sequence).await.map(Some),
+                false => Ok(None),
+            }
         };
         let commit = tokio::select! {
             biased;
             commit = upload => commit?,
             never = reopen_after_timeout => match never {},
         };
+        let Some(commit) = commit else { return Ok(None) };
         if self.get_phase() == Phase::Closing && self.is_departing() {
             self.release.has_successor.store(true, Ordering::Release);
             return Ok(Some(commit.head));
@@ -136,7 +151,7 @@ impl Shard {
         let applied_sequence = self.state.lock().applied_sequence;
         let mut head = match final_head {
             Some(head) => head,
-            // No view is served any more, so the last writes are built and uploaded while the log confirms them.
+            // No view is served any more, so the last writes need no confirmation by the log.
             None => self.upload_final_commit(&mut committer, applied_sequence).await?.head,
         };
         head.streams.clear();

@@ -468,7 +468,8 @@ impl Shard {
         Ok(position)
     }
 
-    /// The confirmation of earlier records counts as progress, and so does a wait that the unconfirmed bytes explain.
+    /// The confirmation of earlier records counts as progress, and so does the answer to a small upload during a wait that
+    /// the unconfirmed bytes explain.
     async fn confirm_record(&self, position: LogPosition, deadline: &BatchDeadline) -> Result<()> {
         let mut confirmation = std::pin::pin!(self.log.wait_until_durable(position));
         let start_time = self.node.get_time();
@@ -480,13 +481,19 @@ impl Shard {
                 && (!self.log.has_failing_uploads() || self.log.has_overdue_upload())
         };
         loop {
-            let (durable_position, timeout) =
-                (self.log.get_durable_position(), deadline.get_confirmation_timeout());
+            let (durable_position, response_time) =
+                (self.log.get_durable_position(), self.log.get_upload_response_time());
+            let timeout = deadline.get_confirmation_timeout();
             match self.node.environment.run_with_timeout(timeout.min(POLL_INTERVAL), &mut confirmation).await
             {
                 Some(result) => return result,
-                None if timeout.is_zero() => return Err(self.create_unconfirmed_error()),
-                None if self.log.get_durable_position() > durable_position || may_be_uploading() => {
+                // The sender repeats the batch at the next owner, whose head may hold it.
+                None if timeout.is_zero() || self.log.is_blocked() && !self.is_writable() => {
+                    return Err(self.create_unconfirmed_error());
+                }
+                None if self.log.get_durable_position() > durable_position
+                    || self.log.get_upload_response_time() > response_time && may_be_uploading() =>
+                {
                     deadline.record_progress()
                 }
                 None => {}

@@ -20,5 +20,6 @@ mod retirement;
 mod slow_prefixes;
 mod store_clock;
 mod streaming_merges;
+mod upload_faults;
 mod views;
 mod writes;

@@ -32,6 +32,7 @@ pub enum Fault {
 }
 
 type FaultRule = Box<dyn FnMut(Method, &str) -> Option<Fault> + Send>;
+type UploadRule = Box<dyn Fn(&str, usize) -> Option<Duration> + Send>;
 type CorruptionRule = Box<dyn Fn(&str, Option<&Range<u64>>) -> bool + Send>;
 
 #[derive(Clone)]
@@ -39,6 +40,7 @@ pub struct FaultBackend {
     environment: Environment,
     inner: Arc<Mutex<MemoryBackend>>,
     rule: Arc<Mutex<FaultRule>>,
+    upload_rule: Arc<Mutex<UploadRule>>,
     corruption_rule: Arc<Mutex<CorruptionRule>>,
     requests: Arc<Mutex<Vec<(Method, String)>>>,
 }
@@ -49,6 +51,7 @@ impl FaultBackend {
             environment,
             inner: Arc::new(Mutex::new(inner)),
             rule: Arc::new(Mutex::new(Box::new(|_, _| None))),
+            upload_rule: Arc::new(Mutex::new(Box::new(|_, _| Some(Duration::ZERO)))),
             corruption_rule: Arc::new(Mutex::new(Box::new(|_, _| false))),
             requests: Arc::default(),
         }
@@ -69,6 +72,11 @@ impl FaultBackend {
 
     pub fn clear_rule(&self) {
         self.set_rule(|_, _| None);
+    }
+
+    /// `rule` takes the key and length of a put, and returns its delay, or `None` to fail it without an effect.
+    pub fn set_upload_rule(&self, rule: impl Fn(&str, usize) -> Option<Duration> + Send + 'static) {
+        *self.upload_rule.lock() = Box::new(rule);
     }
 
     /// `rule` takes the key and range of a read. If it returns true, every 64th byte of the response has a flipped bit.
@@ -117,6 +125,12 @@ impl StoreBackend for FaultBackend {
     }
 
     async fn put_object(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> BackendResult<ETag> {
+        let delay = self.upload_rule.lock()(key, body.iter().map(Bytes::len).sum());
+        match delay {
+            Some(Duration::ZERO) => {}
+            Some(delay) => self.environment.sleep(delay).await,
+            None => return Err(BackendError::OutcomeUnknown("injected fault".into())),
+        }
         let Some((delay, error)) = self.apply_rule(Method::Put, key).await? else {
             return self.get_bucket().put_object(key, body, condition).await;
         };
