@@ -4,7 +4,6 @@ Trigger: the store without `meta/coordinator` is killed. Once writes succeed aga
 Control: the store is killed, but nothing is paused.
 """
 
-# Expected failure: always
 # Duration: 25 s
 
 import signal

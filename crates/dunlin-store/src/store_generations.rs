@@ -55,8 +55,12 @@ pub enum StoreAccess {
 /// Why a node got no response from a store. A later variant needs more evidence that the store was not moved.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum InterruptionKind {
+    /// A `Stall` before which the leader record had already stopped changing.
+    LeaderlessStall,
     #[default]
     Stall,
+    /// A `Pause` that is too short for a `LongOutage`.
+    BriefPause,
     /// No store responded for long enough to copy one and start a cluster on the copy.
     LongOutage,
     /// The node's own process was paused.
@@ -90,10 +94,11 @@ impl Endpoint {
 }
 
 /// An interruption of the record's store. A check that started no earlier ends it.
+#[derive(Clone, Copy, PartialEq)]
 struct RecordInterruption {
     time: MonotonicTime,
-    /// Whether a later write of the leader record ends it too. A move stops the leader, or takes it to the copy.
-    is_renewal_sufficient: bool,
+    /// The highest since the last check.
+    kind: InterruptionKind,
 }
 
 pub struct StoreGenerations {
@@ -154,22 +159,18 @@ impl StoreGenerations {
     /// Revokes the access to the store at `index`, which may have been moved. [`Self::run_advances`] restores
     /// `Read` after a check and `Write` after an advance. The record's store needs only a check of any other.
     ///
-    /// A node that was already running on the record's store alone has no check to resume. After a `Stall`, it
-    /// also resumes once a leader has renewed the record in that store. After any other `kind`, that leader may have
-    /// been interrupted with this node, and so have missed the move too.
+    /// While every other store is unreachable, no check is possible. After a `kind` up to `BriefPause`, the node then
+    /// resumes once a leader has renewed the record, since a move stops the leader or takes it to the copy. After a
+    /// longer one, that leader may have been interrupted with this node, and so have missed the move too.
     pub fn record_interruption(&self, index: usize, kind: InterruptionKind) {
         let Some(endpoint) = self.endpoints.get(index) else { return };
-        let is_check_possible =
-            || self.list_indexes().iter().any(|&other| !self.endpoints[other].state.lock().is_unreachable);
         if index == self.record_index {
-            let is_renewal_sufficient = kind == InterruptionKind::Stall && !is_check_possible();
             for other in self.endpoints.iter().filter(|other| other.state.lock().interruption_count.is_some())
             {
                 let mut interruption = self.record_interruption.lock();
                 *interruption = Some(RecordInterruption {
                     time: self.environment.get_monotonic_time(),
-                    is_renewal_sufficient: is_renewal_sufficient
-                        && interruption.as_ref().is_none_or(|previous| previous.is_renewal_sufficient),
+                    kind: interruption.as_ref().map_or(kind, |previous| previous.kind.max(kind)),
                 });
                 self.record_interrupted.notify_one();
                 other.interrupted.notify_one();
@@ -178,7 +179,8 @@ impl StoreGenerations {
         let mut state = endpoint.state.lock();
         if let Some(count) = state.interruption_count {
             (state.access, state.interruption_count) = (StoreAccess::None, Some(count + 1));
-            state.is_check_required |= kind == InterruptionKind::Pause && !state.is_unreachable;
+            let is_pause = matches!(kind, InterruptionKind::BriefPause | InterruptionKind::Pause);
+            state.is_check_required |= is_pause && !state.is_unreachable;
             endpoint.interrupted.notify_one();
         }
     }
@@ -206,25 +208,31 @@ impl StoreGenerations {
         }
     }
 
-    /// Ends each interruption with `is_renewal_sufficient` once two later reads of the leader record differ.
+    /// Ends each brief interruption once every other store is unreachable and two later reads of the leader record differ.
+    /// Without a leader before the interruption, the lack of a renewal is no evidence of a move.
     async fn watch_renewals(&self) -> std::convert::Infallible {
-        let get_interruption_time = || {
-            let interruption = self.record_interruption.lock();
-            interruption.as_ref().filter(|pending| pending.is_renewal_sufficient).map(|pending| pending.time)
+        let get_brief_interruption = || {
+            (*self.record_interruption.lock()).filter(|pending| pending.kind <= InterruptionKind::BriefPause)
         };
         loop {
             self.record_interrupted.notified().await;
-            let mut previous_read = None;
-            while let Some(time) = get_interruption_time() {
+            let mut first_read = None;
+            while let Some(interruption) = get_brief_interruption() {
                 let read = self.endpoints[self.record_index].backend.get_object(COORDINATOR_KEY, None);
                 let read = async { read.await.map_err(|error| create_access_error(COORDINATOR_KEY, error)) };
+                first_read.take_if(|(previous, _)| *previous != interruption);
                 if let Ok(record) = self.run_request(COORDINATOR_KEY, read).await
-                    && let Some((previous_time, etag)) = previous_read.replace((time, record.etag.clone()))
-                    && etag != record.etag
+                    && (first_read.get_or_insert((interruption, record.etag.clone())).1 != record.etag
+                        || interruption.kind == InterruptionKind::LeaderlessStall)
+                    && self
+                        .list_indexes()
+                        .iter()
+                        .all(|&index| self.endpoints[index].state.lock().is_unreachable)
+                    && self.record_interruption.lock().take_if(|pending| *pending == interruption).is_some()
                 {
-                    self.record_interruption
-                        .lock()
-                        .take_if(|pending| pending.is_renewal_sufficient && pending.time == previous_time);
+                    self.endpoints
+                        .iter()
+                        .for_each(|endpoint| endpoint.state.lock().is_check_required = false);
                 }
                 self.environment.sleep(RETRY_DELAY).await;
             }
@@ -476,6 +484,31 @@ mod tests {
         stores[1].set_outage(false);
         node.environment.sleep(Duration::from_secs(1)).await;
         assert_eq!(node.get_access(0).0, StoreAccess::Write);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn brief_interruption_ends_although_the_other_store_has_only_just_failed() {
+        use InterruptionKind::{BriefPause, LeaderlessStall, Stall};
+        for kind in [LeaderlessStall, Stall, BriefPause] {
+            let stores = [(); 2].map(|()| MemoryBackend::new());
+            let node = Arc::new(create_node(&Environment::create_seeded(1), stores.each_ref()));
+            let write_record = |condition| {
+                stores[0].put_object(COORDINATOR_KEY, vec![format!("{condition:?}").into()], condition)
+            };
+            let etag = write_record(PutCondition::IfAbsent).await.unwrap();
+            let task_node = node.clone();
+            let _task =
+                node.environment.spawn_guarded_task(async move { drop(task_node.run_advances(1).await) });
+            node.environment.sleep(Duration::from_secs(1)).await;
+            stores[1].set_outage(true);
+            node.record_interruption_of_all_stores(kind);
+            node.environment.sleep(Duration::from_secs(60)).await;
+            assert_eq!(node.get_access(0).0 == StoreAccess::Write, kind == LeaderlessStall, "{kind:?}");
+            write_record(PutCondition::IfMatch(etag)).await.unwrap();
+            node.environment.sleep(Duration::from_secs(1)).await;
+            let accesses = [0, 1].map(|index| node.get_access(index).0);
+            assert_eq!(accesses, [StoreAccess::Write, StoreAccess::None], "{kind:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::Lineage;
+use crate::leader_record::RecordVersion;
 
 /// An indexer probes its log every 200 ms, so it was paused if no request has started or ended for this long.
 const MIN_PAUSE_DURATION: Duration = Duration::from_millis(700);
@@ -35,6 +36,8 @@ const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(2);
 const EARLY_READ_DELAY: Duration = Duration::from_millis(500);
 /// A longer outage of every store may include a move: a copy, an election timeout on it, and an indexer's start.
 const MAX_STALL_DURATION: Duration = Duration::from_secs(6);
+/// There is no leader if the node has learned of no renewal of the record for this long.
+const MIN_LEADERLESS_DURATION: Duration = Duration::from_millis(2_500);
 /// One store was down if it has not responded for this long and a connection to it has failed, as when it restarts.
 const MIN_DISCONNECTION_DURATION: Duration = Duration::from_millis(300);
 /// Reads of the record overlap, so that a stalled one delays nothing for long.
@@ -60,6 +63,8 @@ struct GuardState {
     silence_start_time: MonotonicTime,
     /// The highest kind that this interruption included.
     interruption_kind: InterruptionKind,
+    /// The known version of the record at the last request, and when that changed.
+    record_version: (Option<RecordVersion>, MonotonicTime),
     /// By index in `--store`.
     stores: BTreeMap<usize, StoreState>,
     next_read_time: MonotonicTime,
@@ -72,19 +77,34 @@ struct StoreState {
     response_time: MonotonicTime,
     /// As `GuardState::interruption_time`, for the requests to this store alone.
     interruption_time: Option<MonotonicTime>,
+    /// The last response before that.
+    silence_start_time: MonotonicTime,
 }
 
 impl GuardState {
     fn record_activity(&mut self, now: MonotonicTime) {
-        if now - std::mem::replace(&mut self.activity_time, now) > MIN_PAUSE_DURATION {
-            (self.interruption_time, self.interruption_kind) = (Some(now), InterruptionKind::Pause);
-        } else if now - self.response_time > MIN_OUTAGE_DURATION {
-            if self.interruption_time.is_none() {
-                (self.interruption_time, self.silence_start_time) = (Some(now), self.response_time);
-            }
-            if now - self.response_time > MAX_STALL_DURATION {
-                self.interruption_kind = self.interruption_kind.max(InterruptionKind::LongOutage);
-            }
+        use InterruptionKind::{BriefPause, LongOutage, Pause};
+        let is_pause = now - std::mem::replace(&mut self.activity_time, now) > MIN_PAUSE_DURATION;
+        if is_pause {
+            self.interruption_time = Some(now);
+        } else if now - self.response_time > MIN_OUTAGE_DURATION && self.interruption_time.is_none() {
+            (self.interruption_time, self.silence_start_time) = (Some(now), self.response_time);
+        }
+        let has_pause = is_pause || matches!(self.interruption_kind, BriefPause | Pause);
+        let is_long = now - self.response_time > MAX_STALL_DURATION || self.interruption_kind >= LongOutage;
+        self.interruption_kind = match (has_pause, is_long) {
+            (true, true) => Pause,
+            (true, false) => BriefPause,
+            (false, true) => LongOutage,
+            (false, false) => self.interruption_kind,
+        };
+    }
+
+    /// The kind of a brief silence that began at `start_time`.
+    fn classify_stall(&self, start_time: MonotonicTime) -> InterruptionKind {
+        match start_time - self.record_version.1 > MIN_LEADERLESS_DURATION {
+            true => InterruptionKind::LeaderlessStall,
+            false => InterruptionKind::Stall,
         }
     }
 
@@ -95,8 +115,8 @@ impl GuardState {
 
     fn record_disconnection(&mut self, now: MonotonicTime, store_index: usize) {
         let store = self.stores.entry(store_index).or_default();
-        if now - store.response_time > MIN_DISCONNECTION_DURATION {
-            store.interruption_time.get_or_insert(now);
+        if now - store.response_time > MIN_DISCONNECTION_DURATION && store.interruption_time.is_none() {
+            (store.interruption_time, store.silence_start_time) = (Some(now), store.response_time);
         }
     }
 
@@ -108,12 +128,23 @@ impl GuardState {
     /// Ends the interruptions that were detected no later than `end_time`.
     fn end_interruptions(&mut self, end_time: MonotonicTime, generations: &StoreGenerations) {
         if self.interruption_time.take_if(|time| *time <= end_time).is_some() {
-            generations.record_interruption_of_all_stores(std::mem::take(&mut self.interruption_kind));
+            generations.record_interruption_of_all_stores(
+                match std::mem::take(&mut self.interruption_kind) {
+                    InterruptionKind::Stall => self.classify_stall(self.silence_start_time),
+                    kind => kind,
+                },
+            );
         }
+        let mut silences = Vec::new();
         for (&index, store) in &mut self.stores {
             if store.interruption_time.take_if(|time| *time <= end_time).is_some() {
-                generations.record_interruption(index, InterruptionKind::Stall);
+                silences.push((index, store.silence_start_time));
             }
+        }
+        for (index, start_time) in silences {
+            let is_long = end_time - start_time > MAX_STALL_DURATION;
+            let kind = if is_long { InterruptionKind::LongOutage } else { self.classify_stall(start_time) };
+            generations.record_interruption(index, kind);
         }
     }
 }
@@ -245,7 +276,11 @@ impl GuardedBackend {
                 let mut state = self.state.lock();
                 state.response_time = state.response_time.max(self.generations.get_response_time());
                 state.record_activity(now);
-                if self.lineage.get_known_version().is_none() {
+                let known_version = self.lineage.get_known_version();
+                if state.record_version.0 != known_version {
+                    state.record_version = (known_version, now);
+                }
+                if known_version.is_none() {
                     state.end_interruptions(now, &self.generations);
                     state.record_response(now, store_indexes);
                 } else if self.lineage.get_divergence().is_some() {
@@ -346,5 +381,36 @@ impl StoreBackend for GuardedBackend {
 
     fn locate_endpoints(&self, keys: KeySelection<'_>) -> Vec<usize> {
         self.backend.locate_endpoints(keys)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::InterruptionKind::*;
+    use super::*;
+
+    fn convert_seconds(seconds: f64) -> MonotonicTime {
+        MonotonicTime(Duration::from_secs_f64(seconds))
+    }
+
+    #[test]
+    fn classifies_an_interruption_by_its_pauses_and_its_whole_duration() {
+        for (pause_seconds, silence_seconds, expected_kind) in
+            [(0, 3, Stall), (3, 3, BriefPause), (0, 7, LongOutage), (3, 7, Pause), (7, 7, Pause)]
+        {
+            let mut state = GuardState::default();
+            for step in 2 * pause_seconds..=2 * silence_seconds {
+                state.record_activity(convert_seconds(f64::from(step) / 2.0));
+            }
+            assert!(state.interruption_time.is_some());
+            assert_eq!(state.interruption_kind, expected_kind, "pause_seconds={pause_seconds}");
+        }
+    }
+
+    #[test]
+    fn stall_is_leaderless_only_if_renewals_ended_before_it() {
+        let state = GuardState { record_version: (None, convert_seconds(10.0)), ..Default::default() };
+        let kinds = [9.0, 11.0, 13.0].map(|seconds| state.classify_stall(convert_seconds(seconds)));
+        assert_eq!(kinds, [Stall, Stall, LeaderlessStall]);
     }
 }
