@@ -46,3 +46,5 @@ The health was red because one flag meant both "move my shards if I am the only 
   A bulk to a new index waited for the preceding catalog batch, its own, and its log slot: up to 9.6 s.
 - A catalog write now overlaps one that has taken 500 ms, and repeats its entries, so that no order of failures leaves a gap. By itself that took the scenario from 27 to 9 failures in the same 300 seeds.
   A bulk to an index that is being deleted still fails: the deletion needs three writes in turn, which take 9.6 s of the bulk's 8.5 s.
+
+Those failures are [fixed](bugs/catalog-steps-exhaust-write-timeout.md).

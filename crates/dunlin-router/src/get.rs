@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dunlin_catalog::ResolveOptions;
 use dunlin_core::limits::VIEW_TIMEOUT;
-use dunlin_core::{ErrorKind, MonotonicTime, Result, SessionToken, ShardId, format_error};
+use dunlin_core::{ErrorKind, Result, SessionToken, ShardId, format_error};
 use dunlin_protocol::{GetOptions, GetRequest, IndexMetadata, StoredDocument};
 use futures::future::join_all;
 
@@ -52,10 +52,8 @@ impl Router {
     }
 
     async fn get_documents_with(&self, items: &[GetItem], options: GetOptions) -> GetOutcome {
-        let deadline = self.environment.get_monotonic_time() + VIEW_TIMEOUT;
         let mut session = SessionToken::default();
-        let mut results =
-            self.read_documents(items.iter().collect(), false, options, deadline, &mut session).await;
+        let mut results = self.read_documents(items.iter().collect(), false, options, &mut session).await;
         let is_stale =
             |result: &Result<_>| result.as_ref().is_err_and(|error| error.kind == ErrorKind::StaleCatalog);
         for _ in 1..MAX_ROUTING_ROUNDS {
@@ -65,7 +63,7 @@ impl Router {
                 break;
             }
             let stale_items = stale_positions.iter().map(|&position| &items[position]).collect();
-            let retried = self.read_documents(stale_items, true, options, deadline, &mut session).await;
+            let retried = self.read_documents(stale_items, true, options, &mut session).await;
             for (position, result) in stale_positions.into_iter().zip(retried) {
                 results[position] = result;
             }
@@ -79,7 +77,6 @@ impl Router {
         items: Vec<&GetItem>,
         is_catalog_refreshed: bool,
         options: GetOptions,
-        deadline: MonotonicTime,
         session: &mut SessionToken,
     ) -> Vec<Result<GetResult>> {
         // The items with one name read one index, even while an alias moves.
@@ -111,6 +108,7 @@ impl Router {
         }
         let max_source_bytes = options.max_source_bytes.map(|byte_count| byte_count / requests.len().max(1));
         requests.values_mut().for_each(|(_, request)| request.options.max_source_bytes = max_source_bytes);
+        let deadline = self.environment.get_monotonic_time() + VIEW_TIMEOUT;
         let calls = requests
             .values()
             .map(|(_, request)| self.membership.read_from_shard_owner(request.shard, request, deadline));
@@ -141,9 +139,14 @@ impl Router {
             .collect();
         if !deleting_indexes.is_empty() {
             let indexes = Vec::from_iter(deleting_indexes.into_values());
-            // After a failure or at the deadline, the items keep their transient error.
-            let _ = Box::pin(self.environment.run_until(deadline, self.catalog.wait_for_deletions(&indexes)))
-                .await;
+            // Another round would only repeat this wait.
+            if Box::pin(self.catalog.wait_for_deletions(&indexes)).await.is_err() {
+                for (_, error) in
+                    failures.iter_mut().filter(|(_, error)| error.kind == ErrorKind::StaleCatalog)
+                {
+                    error.kind = ErrorKind::Unavailable;
+                }
+            }
         }
         for (position, error) in failures {
             if let (ErrorKind::StaleCatalog, Ok(result)) = (error.kind, &results[position]) {

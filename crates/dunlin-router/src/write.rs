@@ -58,6 +58,11 @@ struct WriteProgress<'a> {
 }
 
 impl WriteProgress<'_> {
+    /// Restarts the timeout after a step that has waited for the store.
+    fn record_progress(&mut self, now: MonotonicTime) {
+        self.deadline = self.deadline.max(now + WRITE_TIMEOUT);
+    }
+
     /// Whether a pass over the items takes several milliseconds.
     fn is_large(&self) -> bool {
         self.write.items.len() > 4 * MAX_BATCH_OPERATION_COUNT
@@ -304,10 +309,9 @@ impl Router {
                 _ => Ok(()),
             }
         };
-        let refreshes =
-            try_join_all(std::mem::take(&mut progress.stale_indexes).into_values().map(refresh_index));
-        let result = self.environment.run_until(progress.deadline, refreshes).await;
-        result.ok_or_else(|| format_error!(Unavailable, "a change of an index has not completed"))?.map(drop)
+        try_join_all(std::mem::take(&mut progress.stale_indexes).into_values().map(refresh_index)).await?;
+        progress.record_progress(self.environment.get_monotonic_time());
+        Ok(())
     }
 
     /// On success every item has an outcome. Only the first round reads the catalog cache.
@@ -315,7 +319,6 @@ impl Router {
         let (mut is_admitted, mut needs_grouping) = (false, false);
         for round in 0..MAX_ROUTING_ROUNDS {
             let returned_item_count = std::mem::take(&mut progress.returned_item_count);
-            let gate_deadline = progress.deadline - MIN_SEND_TIME;
             let targets = progress.list_targets(progress.list_unrouted_items());
             let outdated_targets = match round {
                 0 => self.resolve_cached_targets(progress, &targets).await,
@@ -326,6 +329,7 @@ impl Router {
             if progress.return_unprocessed_items()? {
                 return Ok(());
             }
+            let gate_deadline = progress.deadline - MIN_SEND_TIME;
             if round == 0 && !self.has_ample_headroom(progress) {
                 Box::pin(self.admit_write(progress, gate_deadline)).await?;
                 is_admitted = true;
@@ -382,11 +386,7 @@ impl Router {
             if progress.unrouted_items.is_empty() {
                 return Ok(());
             }
-            if progress.returned_item_count > 0 {
-                needs_grouping = true;
-                progress.deadline =
-                    progress.deadline.max(self.environment.get_monotonic_time() + WRITE_TIMEOUT);
-            }
+            needs_grouping |= progress.returned_item_count > 0;
             progress.unrouted_items.sort_unstable();
             Box::pin(self.wait_for_newer_entries(progress)).await?;
         }
@@ -506,6 +506,7 @@ impl Router {
             Some(error) => return Err(Error { kind: ErrorKind::Unavailable, ..error }),
             None => progress.replace_indexes(resolutions),
         }
+        progress.record_progress(self.environment.get_monotonic_time());
         Ok(())
     }
 

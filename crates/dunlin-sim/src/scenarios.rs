@@ -366,9 +366,8 @@ async fn run_rejected_commits(run: &Run) {
     run.start_calm_span();
 }
 
-/// A request that must wait for a catalog change needs several store requests in turn, and may exceed its timeout.
+/// A request that waits for a catalog change needs several store requests in turn.
 async fn run_slow_store(run: &Run) {
-    use crate::history::RequestKind::{Bulk, Get, Search};
     let (cluster, executor) = (&run.cluster, &run.cluster.executor);
     run.end_calm_span();
     cluster.store.faults.lock().extra_latency = Duration::from_secs(3);
@@ -388,15 +387,26 @@ async fn run_slow_store(run: &Run) {
             "on a slow store, at most {max_active_count} shards were active"
         ));
     }
-    for kind in [Bulk { waits_until_visible: false }, Get, Search] {
+    let [bulk, visible_bulk] =
+        [false, true].map(|waits_until_visible| RequestKind::Bulk { waits_until_visible });
+    for kind in [bulk, visible_bulk, RequestKind::Get, RequestKind::Search] {
         let history = run.workload.history.lock();
         let requests = history
             .requests
             .iter()
             .filter(|request| request.kind == kind && request.span.start >= start_time);
-        let (successes, failures): (Vec<_>, Vec<_>) =
-            requests.partition(|request| request.result == Some(Ok(())));
-        if successes.len() <= 2 * failures.len() {
+        // A search that allows stale results does not wait for a slow store.
+        let is_only_stale =
+            |search: &Search| !search.is_timed_out && search.failed_parts.len() == search.stale_parts.len();
+        let has_succeeded = |request: &&Request| {
+            request.result == Some(Ok(()))
+                || history.searches.iter().any(|search| {
+                    (search.span.start, search.span.end) == (request.span.start, request.span.end)
+                        && is_only_stale(search)
+                })
+        };
+        let (successes, failures): (Vec<_>, Vec<_>) = requests.partition(has_succeeded);
+        if !failures.is_empty() || successes.is_empty() && kind != visible_bulk {
             run.add_violation(format_violation!(
                 Progress,
                 "on a slow store, {} requests succeeded and {} failed, such as {:?}",

@@ -59,6 +59,14 @@ fn keeps_shards_in_place_while_the_whole_store_is_degraded() {
     }
 }
 
+/// See `journal/bugs/catalog-steps-exhaust-write-timeout.md`.
+#[test]
+fn serves_every_request_on_a_slow_store() {
+    for seed in [6, 8, 39] {
+        run_checked_seed(seed, Some(Scenario::StoreSlow));
+    }
+}
+
 /// See `journal/bugs/new-leader-restores-outdated-members.md`.
 #[test]
 fn serves_after_a_leader_change_that_follows_several_faults() {

@@ -100,8 +100,8 @@ impl ShardChecker {
                 None => format_error!(Unavailable, "its owner did not answer in time"),
             };
             let is_expired = environment.get_monotonic_time() >= deadline;
-            // A short timeout of one search says nothing about the shard.
-            if !is_expired || timeout >= VIEW_TIMEOUT {
+            // Neither a short timeout of one search nor a slow commit says anything about other views of the shard.
+            if !is_expired || timeout >= VIEW_TIMEOUT && check.requirement != ViewRequirement::Committed {
                 // A slow owner may have answered other checks while this one was pending.
                 let start_time = if is_expired { attempt_time } else { environment.get_monotonic_time() };
                 self.begin_outage(shard, start_time, &cause);

@@ -39,6 +39,8 @@ const READ_TIMEOUT: Duration = dunlin_core::limits::VIEW_TIMEOUT;
 /// Replaces it for searches while the catalog is known to be down, so that they do not each repeat the wait.
 const OUTAGE_READ_TIMEOUT: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// On a slow store, this many rounds cover the writes of a deletion and a creation.
+const MAX_PROGRESS_ROUND_COUNT: u32 = 6;
 const GROWTH_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A call that needs shard 0 waits through a failover: a read for at most 8 s, a change for at most 30 s.
@@ -66,6 +68,38 @@ struct ClientState {
     outage_deadline: Mutex<Option<MonotonicTime>>,
     /// By index, and whether the hot shard is its newest.
     growth_request_times: Mutex<HashMap<(IndexUuid, bool), MonotonicTime>>,
+}
+
+/// Limits a wait that asks shard 0 repeatedly. Each of its first answers restarts `READ_TIMEOUT`, so the limit grows with
+/// the store's latency, as the awaited change's duration does.
+struct RoundDeadline<'a> {
+    client: &'a CatalogClient,
+    deadline: MonotonicTime,
+    round_count: u32,
+}
+
+impl<'a> RoundDeadline<'a> {
+    /// The first answer is due by `deadline`.
+    fn new(client: &'a CatalogClient, deadline: MonotonicTime) -> Self {
+        let deadline = deadline.min(client.0.environment.get_monotonic_time() + READ_TIMEOUT);
+        Self { client, deadline, round_count: 0 }
+    }
+
+    /// `send_request` takes the round's deadline.
+    async fn run_round<T, F: Future<Output = Result<T>>>(
+        &self,
+        send_request: impl FnOnce(MonotonicTime) -> F,
+    ) -> Result<T> {
+        let timeout = self.deadline - self.client.0.environment.get_monotonic_time();
+        self.client.run_with_timeout(timeout, send_request(self.deadline)).await
+    }
+
+    fn record_answer(&mut self) {
+        self.round_count += 1;
+        if self.round_count <= MAX_PROGRESS_ROUND_COUNT {
+            self.deadline = self.client.0.environment.get_monotonic_time() + READ_TIMEOUT;
+        }
+    }
 }
 
 /// For the look-up of one name.
@@ -187,20 +221,17 @@ impl CatalogClient {
         {
             return Ok(target.metadata);
         }
-        let refresh = async {
-            loop {
-                match self.fetch_index(&index.name).await {
-                    Ok(metadata) if is_sufficient(&metadata) => return Ok(metadata),
-                    // The version is pending: some of its shards, or the catalog, have yet to log it.
-                    Ok(metadata) if metadata.uuid == index.uuid => {
-                        self.0.environment.sleep(POLL_INTERVAL).await
-                    }
-                    Err(error) if error.kind != ErrorKind::IndexNotFound => return Err(error),
-                    _ => return Err(format_error!(StaleCatalog, "index [{}] was deleted", index.name)),
-                }
+        let mut rounds = RoundDeadline::new(self, self.0.environment.get_monotonic_time() + READ_TIMEOUT);
+        loop {
+            match Box::pin(rounds.run_round(|_| self.fetch_index(&index.name))).await {
+                Ok(metadata) if is_sufficient(&metadata) => return Ok(metadata),
+                // The version is pending: some of its shards, or the catalog, have yet to log it.
+                Ok(metadata) if metadata.uuid == index.uuid => self.0.environment.sleep(POLL_INTERVAL).await,
+                Err(error) if error.kind != ErrorKind::IndexNotFound => return Err(error),
+                _ => return Err(format_error!(StaleCatalog, "index [{}] was deleted", index.name)),
             }
-        };
-        self.run_with_timeout(READ_TIMEOUT, refresh).await
+            rounds.record_answer();
+        }
     }
 
     /// Whether `index` was still the current version at some time during this call, although a shard has logged

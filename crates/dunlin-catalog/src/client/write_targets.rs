@@ -11,7 +11,7 @@ use dunlin_core::{ErrorKind, HashMap, MonotonicTime, Result, format_error};
 use dunlin_protocol::IndexMetadata;
 use futures::future::join_all;
 
-use super::{CatalogClient, POLL_INTERVAL, READ_TIMEOUT, create_write_target};
+use super::{CatalogClient, POLL_INTERVAL, READ_TIMEOUT, RoundDeadline, create_write_target};
 use crate::messages::Lookup;
 use crate::names::validate_index_name;
 use crate::{AutoCreate, WriteTarget};
@@ -77,7 +77,7 @@ impl CatalogClient {
             .await
     }
 
-    /// As [`Self::resolve_write_targets`]. It returns by `deadline`, and no index is created afterwards.
+    /// As [`Self::resolve_write_targets`]. The first answer is due at `deadline`, and no index is created after it returns.
     pub async fn resolve_write_targets_until(
         &self,
         targets: &[(&str, AutoCreate)],
@@ -99,6 +99,7 @@ impl CatalogClient {
             let pairs = requests.iter().zip(&mut results);
             let (unconfirmed_requests, unconfirmed_results): (Vec<_>, Vec<_>) =
                 pairs.filter(|(request, result)| request.needs_confirmation(result)).unzip();
+            let deadline = deadline.max(self.0.environment.get_monotonic_time() + READ_TIMEOUT);
             let confirmed_results =
                 self.with_confirmed_reads(true).fetch_names(&unconfirmed_requests, deadline).await;
             for (result, confirmed_result) in unconfirmed_results.into_iter().zip(confirmed_results) {
@@ -117,13 +118,13 @@ impl CatalogClient {
         requests: &[&NameRequest<'_>],
         deadline: MonotonicTime,
     ) -> Vec<Result<WriteTarget>> {
-        let now = self.0.environment.get_monotonic_time();
-        let timeout = READ_TIMEOUT.min(deadline - now);
+        let mut rounds = RoundDeadline::new(self, deadline);
         let fetch = async {
             let mut lookups: Vec<_> =
                 requests.iter().map(|request| Lookup::WriteTarget(request.name.to_owned())).collect();
             loop {
-                let resolutions = self.run_lookup_group(lookups.clone(), now + timeout).await?;
+                let resolutions =
+                    rounds.run_round(|deadline| self.run_lookup_group(lookups.clone(), deadline)).await?;
                 let (mut results, mut must_create, mut must_wait) = (Vec::new(), false, false);
                 for ((request, lookup), resolution) in requests.iter().zip(&mut lookups).zip(resolutions) {
                     let mut result = resolution.and_then(create_write_target).map(|target| WriteTarget {
@@ -151,12 +152,14 @@ impl CatalogClient {
                 }
                 if must_wait {
                     self.0.environment.sleep(POLL_INTERVAL).await;
-                } else if !must_create {
+                } else if must_create {
+                    rounds.record_answer();
+                } else {
                     return Ok(results);
                 }
             }
         };
-        self.run_with_timeout(timeout, fetch).await.unwrap_or_else(|error| vec![Err(error); requests.len()])
+        Box::pin(fetch).await.unwrap_or_else(|error: dunlin_core::Error| vec![Err(error); requests.len()])
     }
 
     /// Whether shard 0 reports within `EXISTENCE_CHECK_TIMEOUT` that `index` was deleted. Corrects the cache.
