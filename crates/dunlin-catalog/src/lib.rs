@@ -17,5 +17,6 @@ pub use messages::{ListShardsRequest, RedeliveryRequest};
 pub use names::{matches_name_patterns, repair_index_name, validate_alias_name, validate_index_name};
 pub use records::{StoredIndex, decode_stored_index, is_obsolete_entry};
 pub use service::retention::INTERNAL_SETTING_KEYS;
+pub use service::staging::remove_uncommitted_entries;
 pub use service::{CatalogService, CatalogShard};
 pub use types::*;

@@ -13,6 +13,7 @@ mod placement;
 mod quota;
 mod resolve;
 pub(crate) mod retention;
+pub(crate) mod staging;
 mod state;
 mod transaction;
 mod work_budget;
@@ -28,6 +29,7 @@ use dunlin_protocol::Rpc;
 use parking_lot::Mutex;
 
 use self::ownership::{Ownership, RETRY_DELAY};
+use self::staging::{StagedNames, remove_uncommitted_entries, write_until_durable};
 use self::state::CatalogState;
 use self::work_budget::WorkBudget;
 use crate::messages::*;
@@ -37,7 +39,7 @@ use crate::{LifecyclePolicy, Template, is_obsolete_entry};
 /// Descriptions are not batched, so this many of them share the I/O thread's budget for one batch of look-ups.
 const DESCRIPTION_SHARE_COUNT: usize = 64;
 
-/// Of obsolete entries, in one write.
+/// Of obsolete or uncommitted entries, in one write.
 const MAX_DELETION_COUNT: usize = 50_000;
 
 /// One ownership of shard 0, as a durable map. Once the ownership ends, every call fails.
@@ -156,12 +158,12 @@ impl CatalogService {
         let (environment, membership, slot) =
             (self.environment.clone(), self.membership.clone(), ownership.clone());
         let task = self.environment.spawn_guarded_task(async move {
-            let state = load_state(&environment, &*shard).await;
+            let (state, staged_names) = load_state(&environment, &*shard).await;
             let OwnershipGuard(ownership) = &OwnershipGuard(Arc::new(Ownership::new(environment, membership, shard, state)));
             slot.get_or_init(|| ownership.clone());
             tokio::select! {
                 biased;
-                Err(error) = ownership.write_batches() => tracing::error!(%error, "the catalog accepts no more changes"),
+                Err(error) = ownership.write_batches(staged_names) => tracing::error!(%error, "the catalog accepts no more changes"),
                 () = ownership.deliver_changes() => {}
                 () = ownership.report_name_ranges() => {}
             }
@@ -237,21 +239,20 @@ impl CatalogService {
 }
 
 /// Repeats until it succeeds: serving without an entry could hide an index or create it twice.
-async fn load_state(environment: &Environment, shard: &dyn CatalogShard) -> CatalogState {
+async fn load_state(environment: &Environment, shard: &dyn CatalogShard) -> (CatalogState, StagedNames) {
     loop {
         let load = async {
             let mut entries = shard.load_entries().await?;
-            let obsolete_entries = entries.extract_if(.., |(key, _)| is_obsolete_entry(key));
-            let deletions: Vec<_> = obsolete_entries.map(|(key, _)| (key, None)).collect();
-            for batch in deletions.chunks(MAX_DELETION_COUNT) {
-                while let Err(error) = shard.write_entries(batch.to_vec()).await {
-                    tracing::warn!(%error, "cannot delete obsolete entries of the catalog");
-                    environment.sleep(RETRY_DELAY).await;
-                }
+            let mut names = remove_uncommitted_entries(&mut entries);
+            names.extend(entries.extract_if(.., |(key, _)| is_obsolete_entry(key)).map(|(key, _)| key));
+            for batch in Vec::from_iter(names.into_iter().map(|name| (name, None))).chunks(MAX_DELETION_COUNT)
+            {
+                write_until_durable(environment, shard, batch).await;
             }
-            environment
-                .run_on_cpu_pool(CpuPriority::Foreground, move || CatalogState::decode_entries(&entries))
-                .await?
+            let decode = move || -> Result<_> {
+                Ok((CatalogState::decode_entries(&entries)?, StagedNames::from_entries(&entries)))
+            };
+            environment.run_on_cpu_pool(CpuPriority::Foreground, decode).await?
         };
         match load.await {
             Ok(state) => return state,

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
 use dunlin_cluster::Membership;
 use dunlin_core::{CpuPriority, Environment, Error, HashSet, IndexUuid, MonotonicTime, Result, format_error};
 use futures::StreamExt;
@@ -19,12 +18,13 @@ use tokio::sync::Notify;
 use super::CatalogShard;
 use super::delivery::{ChangeSender, DeliveryPlan, group_changes, plan_retention_checks};
 use super::name_ranges::list_range_starts;
+use super::staging::{Change, StagedNames, StoredChange, split_changes};
 use super::state::CatalogState;
 use super::transaction::{Transaction, WorkingState};
 use super::work_budget::WorkBudget;
 use crate::limits::{EXPRESSION_QUEUE_TIMEOUT, create_expression_queue_error};
 use crate::messages::*;
-use crate::records::{ENTRY_FORMAT, Entry, EntryKey, IndexRecord};
+use crate::records::{EntryKey, IndexRecord};
 
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A write waits at most this long for the preceding one. It exceeds the store's usual latency.
@@ -67,9 +67,9 @@ struct Writer {
 }
 
 struct Batch {
-    changes: Vec<(EntryKey, Option<Entry>)>,
-    /// `changes`, encoded.
-    entries: Vec<(String, Option<Bytes>)>,
+    changes: Vec<Change>,
+    /// The write that applies `changes`.
+    entries: Vec<StoredChange>,
     byte_count: usize,
 }
 
@@ -404,7 +404,7 @@ impl Ownership {
 
     /// Every write holds all batches that are not yet durable, so whichever writes take effect, the shard has a prefix of
     /// the batches. A write overlaps only a slow one. A failed write is repeated, since it may have taken effect.
-    pub async fn write_batches(&self) -> Result<()> {
+    pub async fn write_batches(&self, mut staged_names: StagedNames) -> Result<()> {
         let (mut batches, mut writes) = (VecDeque::<Batch>::new(), FuturesUnordered::new());
         let mut overlap_time = self.environment.get_monotonic_time();
         loop {
@@ -423,17 +423,28 @@ impl Ownership {
                 tokio::select! {
                     biased;
                     Some(result) = writes.next() => {
-                        match result {
-                            Ok(batch_count) => self.apply_durable_batches(&mut batches, batch_count),
-                            Err(error) => tracing::warn!(%error, "cannot write to the catalog"),
-                        }
+                        self.finish_write(&mut batches, result);
                         continue;
                     }
-                    () = wait_for_changes, if may_overlap => match self.take_batch()? {
-                        Some(batch) => batches.push_back(batch),
-                        None => continue,
-                    },
+                    () = wait_for_changes, if may_overlap => {}
                 }
+                let Some(changes) = self.take_changes() else { continue };
+                let parts = split_changes(&changes)?;
+                let entries = if parts.len() == 1 {
+                    staged_names.encode_batch(&changes)?
+                } else {
+                    while let Some(result) = writes.next().await {
+                        self.finish_write(&mut batches, result);
+                    }
+                    staged_names.stage_batch(&self.environment, &*self.shard, &parts).await?
+                };
+                let count_bytes =
+                    |(name, value): &StoredChange| name.len() + value.as_ref().map_or(0, |value| value.len());
+                batches.push_back(Batch {
+                    changes,
+                    byte_count: entries.iter().map(count_bytes).sum(),
+                    entries,
+                });
             }
             let mut entries = BTreeMap::new();
             batches.iter().for_each(|batch| entries.extend(batch.entries.iter().cloned()));
@@ -445,27 +456,21 @@ impl Ownership {
         }
     }
 
-    fn take_batch(&self) -> Result<Option<Batch>> {
-        let changes = {
-            let mut writer = self.writer.lock();
-            if writer.working.queued_changes.is_empty() {
-                return Ok(None);
-            }
-            writer.started_batch_count += 1;
-            std::mem::take(&mut writer.working.queued_changes)
-        };
-        let (mut entries, mut byte_count) = (Vec::with_capacity(changes.len()), 0);
-        for (key, entry) in &changes {
-            let value = entry.as_ref().map(|entry| ENTRY_FORMAT.encode_record(&(key, entry))).transpose()?;
-            let key = key.to_string();
-            byte_count += key.len() + value.as_ref().map_or(0, Vec::len);
-            entries.push((key, value.map(Into::into)));
-        }
-        Ok(Some(Batch { changes: Vec::from_iter(changes), entries, byte_count }))
+    /// Starts a batch, unless no change is queued.
+    fn take_changes(&self) -> Option<Vec<Change>> {
+        let mut writer = self.writer.lock();
+        let changes =
+            Some(std::mem::take(&mut writer.working.queued_changes)).filter(|changes| !changes.is_empty())?;
+        writer.started_batch_count += 1;
+        Some(Vec::from_iter(changes))
     }
 
-    /// Applies the oldest of `batches` until `batch_count` are durable in all.
-    fn apply_durable_batches(&self, batches: &mut VecDeque<Batch>, batch_count: u64) {
+    /// Applies the oldest of `batches` until the count in `result` are durable in all.
+    fn finish_write(&self, batches: &mut VecDeque<Batch>, result: Result<u64>) {
+        let batch_count = match result {
+            Ok(batch_count) => batch_count,
+            Err(error) => return tracing::warn!(%error, "cannot write to the catalog"),
+        };
         let applied_count = batch_count.saturating_sub(self.writer.lock().durable_batch_count);
         for Batch { changes, .. } in batches.drain(..applied_count as usize) {
             self.update_durable_state(|state| {
@@ -583,6 +588,7 @@ fn list_awaited_versions(state: &CatalogState, mutation: &Mutation) -> Vec<(Inde
 mod tests {
     use std::pin::pin;
 
+    use bytes::Bytes;
     use dunlin_cluster::MemoryNetwork;
     use dunlin_core::NodeId;
     use futures::FutureExt;
@@ -644,7 +650,7 @@ mod tests {
         let mut change =
             pin!(ownership.change_state(|working| working.queued_changes.insert(EntryKey::Request(0), None)));
         assert!(change.as_mut().now_or_never().is_none());
-        assert!(ownership.write_batches().now_or_never().is_none());
+        assert!(ownership.write_batches(StagedNames::default()).now_or_never().is_none());
         assert!(matches!(change.now_or_never(), Some(Ok(_))));
 
         drop(pool_guard);
@@ -666,7 +672,7 @@ mod tests {
 
         let mut change =
             pin!(ownership.change_state(|working| working.queued_changes.insert(EntryKey::Request(0), None)));
-        let mut batch_writer = pin!(ownership.write_batches());
+        let mut batch_writer = pin!(ownership.write_batches(StagedNames::default()));
         assert!(change.as_mut().now_or_never().is_none());
         assert!(batch_writer.as_mut().now_or_never().is_none());
         ownership.read_state(|_| Ok(())).await.unwrap();

@@ -646,9 +646,53 @@ async fn takeover_lengthens_the_retention_of_a_policy_that_an_earlier_release_st
     }
 }
 
-/// Expected failure: see `journal/bugs/large-catalog-batch-causes-failovers.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the largest catalog write has")]
+async fn large_change_applies_whole_or_not_at_all_through_failovers() {
+    const INDEX_COUNT: usize = 100;
+    let create_policy = |seconds| {
+        let source =
+            format!(r#"{{"phases":{{"delete":{{"min_age":"{seconds}s","actions":{{"delete":{{}}}}}}}}}}"#);
+        LifecyclePolicy {
+            name: "logs".to_owned(),
+            delete_after_seconds: Some(seconds),
+            source: source.into(),
+        }
+    };
+    let fixture = Fixture::start().await;
+    fixture.client.put_lifecycle_policy(create_policy(1_000)).await.unwrap();
+    let settings = IndexSettings {
+        lifecycle_policy: Some("logs".to_owned()),
+        other: BTreeMap::from([("index.query.default_field".to_owned(), "a".repeat(200_000))]),
+        ..Default::default()
+    };
+    for number in 0..INDEX_COUNT {
+        let definition = IndexDefinition { settings: settings.clone(), ..Default::default() };
+        fixture.client.create_index(&format!("logs-{number}"), definition).await.unwrap();
+    }
+    let (mut previous_seconds, mut outcomes) = (1_000, std::collections::BTreeSet::new());
+    for step in 1..14 {
+        let change = fixture.client.put_lifecycle_policy(create_policy(1_000 - u64::from(step)));
+        fixture.environment.run_with_timeout(LOG_ROUND / 2 * step + LOG_ROUND / 4, change).await;
+        fixture.move_catalog();
+        fixture.advance_time(Duration::from_secs(30)).await;
+        let (client, mut retentions) = (fixture.create_client(), std::collections::BTreeSet::new());
+        for number in 0..INDEX_COUNT {
+            retentions.extend(client.get_index(&format!("logs-{number}")).await.unwrap().retention_seconds);
+        }
+        assert_eq!(retentions.len(), 1, "step {step}: {retentions:?}");
+        let seconds = retentions.pop_first().unwrap();
+        outcomes.insert(std::mem::replace(&mut previous_seconds, seconds) != seconds);
+        let record_count = fixture.storage.lock().entries.keys().filter(|key| key.contains("index/")).count();
+        assert_eq!(record_count, INDEX_COUNT, "step {step}");
+    }
+    assert_eq!(outcomes.len(), 2);
+    let index = fixture.client.get_index("logs-0").await.unwrap();
+    fixture.client.delete_indexes(vec![index.uuid]).await.unwrap();
+    assert!(fixture.storage.lock().entries.keys().all(|key| !key.ends_with("index/logs-0")));
+}
+
+/// See `journal/bugs/large-catalog-batch-causes-failovers.md`.
+#[tokio::test(start_paused = true)]
 async fn upgrade_of_many_large_index_records_is_written_in_bounded_batches() {
     const MAX_WRITE_BYTES: usize = 16 << 20;
     let fixture = Fixture::start().await;

@@ -109,8 +109,9 @@ impl LogReader<'_> {
 
     async fn read_catalog_indexes(&mut self) -> Option<BTreeMap<IndexUuid, StoredIndex>> {
         let entries = self.replay_current_head(ShardId::CATALOG).await?.catalog_entries;
-        let indexes =
-            entries.iter().filter_map(|(key, value)| decode_stored_index(key, value.as_ref()?).transpose());
+        let mut entries = Vec::from_iter(entries.into_iter().filter_map(|(key, value)| Some((key, value?))));
+        dunlin_catalog::remove_uncommitted_entries(&mut entries);
+        let indexes = entries.iter().filter_map(|(key, value)| decode_stored_index(key, value).transpose());
         let indexes: Result<_> = indexes.map(|index| index.map(|index| (index.uuid, index))).collect();
         indexes.map_err(|error| self.errors.push(error)).ok()
     }
