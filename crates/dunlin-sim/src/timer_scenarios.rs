@@ -2,6 +2,7 @@
 //! since its commits would hide a step that an idle shard omits.
 
 mod field_types;
+mod garbage;
 mod id_directories;
 mod index_sets;
 mod late_changes;
@@ -71,6 +72,8 @@ pub enum TimerScenario {
     DirectoryKeysErased,
     /// No write, catalog change or creation that the network held replaces a later change.
     LateChangesExpire,
+    /// After a load with overwrites and a crash, no object is garbage for longer than the manual states.
+    GarbageMeetsItsBound,
 }
 
 /// Runs `scenario` on one indexer, with production's timers.
@@ -109,6 +112,7 @@ impl TimerScenario {
             Self::FieldKeepsType | Self::IndexSetMatchesModel => Promise::Correctness,
             Self::DirectoriesChangeNoResult => Promise::Correctness,
             Self::CrashDuringDeletionWait
+            | Self::GarbageMeetsItsBound
             | Self::DeletedIdErased
             | Self::DirectoryKeysErased
             | Self::DeletedIdErasedUnderWrites
@@ -138,6 +142,7 @@ impl TimerScenario {
         match self {
             Self::IndexSetMatchesModel => client.check_index_sets().await,
             Self::LateChangesExpire => client.check_late_changes().await,
+            Self::GarbageMeetsItsBound => client.check_garbage_ages().await,
             Self::FieldKeepsType => client.check_field_types().await,
             Self::DirectoriesChangeNoResult => client.check_directory_lookups().await,
             Self::DirectoryKeysErased => client.check_directory_erasure().await,

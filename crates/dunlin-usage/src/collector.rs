@@ -423,7 +423,8 @@ impl Collector {
                     nodes.iter().map(|node| (*node, stopped_nodes.get(node) == Some(&true))).collect();
             });
         }
-        for node in listed_nodes {
+        // Their listing may precede this collector's deletion of an object.
+        for node in listed_nodes.into_iter().filter(|node| !self.drain_times.contains_key(node)) {
             self.stopped_nodes.lock().entry(node).or_insert(false);
         }
         let (mut round, read_nodes) = self.read_final_batches(round, &ledger).await?;

@@ -24,6 +24,7 @@ struct SlowListingBackend {
     latency_ms: Arc<AtomicU64>,
     listing_count: Arc<AtomicU64>,
     is_failing: Arc<AtomicBool>,
+    final_read_count: Arc<AtomicU64>,
 }
 
 impl SlowListingBackend {
@@ -34,6 +35,7 @@ impl SlowListingBackend {
             latency_ms: Arc::default(),
             listing_count: Arc::default(),
             is_failing: Arc::default(),
+            final_read_count: Arc::default(),
         }
     }
 }
@@ -41,6 +43,7 @@ impl SlowListingBackend {
 #[async_trait]
 impl StoreBackend for SlowListingBackend {
     async fn get_object(&self, key: &str, range: Option<Range<u64>>) -> BackendResult<StoredObject> {
+        self.final_read_count.fetch_add(key.starts_with("usage/final/").into(), Ordering::Relaxed);
         self.memory.get_object(key, range).await
     }
 
@@ -149,4 +152,27 @@ async fn new_collector_stores_counts_while_listings_fail() {
         assert_eq!(cluster.nodes[2].fetch_key_usage().await.total.line_count, line_count);
     }
     assert!(cluster.nodes[2].usage.flush_usage().await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_from_before_a_deletion_causes_no_read() {
+    let (backend, environments) = (SlowListingBackend::new(), (0..4).map(Environment::create_seeded));
+    let mut cluster = Cluster::start(&MemoryNetwork::new(), &backend, environments).await;
+    wait_for_rounds(&cluster, 2).await;
+    let removed_node = cluster.nodes.remove(3);
+    (0..3).for_each(|index| cluster.publish_state(index, 0));
+    wait_for_rounds(&cluster, 2).await;
+    removed_node.usage.upload_final_batches(true).await.unwrap();
+    backend.latency_ms.store(3_000, Ordering::Relaxed);
+    let node = &cluster.nodes[2];
+    let collect_and_change_topology = async {
+        node.environment.sleep(Duration::from_millis(300)).await;
+        backend.latency_ms.store(0, Ordering::Relaxed);
+        for _ in 0..3 {
+            node.usage.flush_usage().await.unwrap();
+            (0..3).for_each(|index| cluster.publish_state(index, 0));
+        }
+    };
+    tokio::join!(node.usage.flush_usage(), collect_and_change_topology).0.unwrap();
+    assert_eq!(backend.final_read_count.load(Ordering::Relaxed), 1);
 }
