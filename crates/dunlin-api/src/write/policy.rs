@@ -105,10 +105,13 @@ impl WritePolicy {
         }
     }
 
-    /// Whether `error` must fail the transfer, so that the sender retries. Restoring an object ends a `Corrupt` error.
+    /// Whether `error` must fail the transfer, so that the sender retries. An operator can restore an object or replace a
+    /// key, and rsyslog repeats a batch that is too large line by line.
     pub fn fails_transfer(self, error: &Error) -> bool {
+        use ErrorKind::{BodyTooLarge, Corrupt, Forbidden, Internal, Unauthenticated};
         self.on_transient_error != OnTransientError::Report
-            && (error.kind.is_transient() || error.kind == ErrorKind::Corrupt)
+            && (error.kind.is_transient()
+                || matches!(error.kind, BodyTooLarge | Corrupt | Forbidden | Internal | Unauthenticated))
     }
 
     /// After a failed transfer, rsyslog sends each line of the batch in a request of its own, which takes minutes. So its

@@ -84,6 +84,11 @@ impl StagedItem {
         self.refusal.is_none() && self.step != PipelineStep::Finished
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.invalid_line.is_some()
+            || self.refusal.as_ref().is_some_and(|refusal| refusal.0 != Cause::Dropped)
+    }
+
     pub fn refuse_item(&mut self, cause: Cause, error: Error) {
         self.refusal = Some(Box::new((cause, error)));
     }

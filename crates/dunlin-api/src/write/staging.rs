@@ -34,6 +34,8 @@ const REQUEST_STEPS_PER_BYTE: usize = 1_024;
 const STEPS_PER_CHARGED_BYTE: usize = 16;
 /// A staged item, the item of the router's write, and its outcome.
 const STAGED_ITEM_BYTES: usize = 2 * size_of::<StagedItem>();
+/// The error of an item, and the record of its repair.
+const FAILURE_BYTES: usize = 384;
 
 pub(super) fn create_target(name: &str, auto_create: AutoCreate, now: Timestamp) -> Result<TargetName> {
     if name.len() > MAX_NAME_BYTES {
@@ -58,11 +60,10 @@ impl StagingMemory {
         let (item_count, document_bytes) = items
             .fold((0, 0), |(item_count, byte_count), item| (item_count + 1, byte_count + item.count_bytes()));
         let (budget, tenant) = (request.api.environment.get_memory_budget(), request.get_tenant());
-        Ok(Self {
-            document_bytes,
-            _initial: budget.reserve_for_write(tenant, document_bytes + item_count * STAGED_ITEM_BYTES)?,
-            growth: budget.create_reservation(tenant),
-        })
+        let growth = budget.create_reservation(tenant);
+        // No limit of a request bounds this part to what a small node has.
+        growth.grow_for_write(item_count * STAGED_ITEM_BYTES)?;
+        Ok(Self { document_bytes, _initial: budget.reserve_for_write(tenant, document_bytes)?, growth })
     }
 
     pub fn get_document_bytes(&self) -> usize {
@@ -153,6 +154,7 @@ impl Staging {
                 (first_item, step_count) = (first_item + job.item_count, step_count + job.step_count);
                 document_bytes = document_bytes.saturating_add_signed(job.added_bytes);
                 memory.cover_documents(document_bytes)?;
+                memory.growth.grow_for_write(job.failure_count * FAILURE_BYTES)?;
                 // Such a sender cannot split its batch, so only the time limits it.
                 if step_count > step_limit
                     && !(refuses_partial_writes && request.start_time.elapsed() < MAX_WRITE_DURATION)
@@ -198,8 +200,9 @@ impl Staging {
                     .alias_names
                     .get(&staged.item.target)
                     .unwrap_or(&self.targets[staged.item.target].name);
-                let byte_count = staged.item.count_bytes();
+                let (byte_count, has_failed) = (staged.item.count_bytes(), staged.has_failed());
                 step_runner.advance_item(staged, name, index.map(|index| index.mapping.get_pipelines()))?;
+                counts.failure_count += usize::from(staged.has_failed() && !has_failed);
                 counts.added_bytes += staged.item.count_bytes() as isize - byte_count as isize;
                 (counts.item_count, counts.step_count) =
                     (counts.item_count + 1, step_runner.runner.get_step_count());
@@ -324,6 +327,7 @@ struct JobCounts {
     item_count: usize,
     step_count: usize,
     added_bytes: isize,
+    failure_count: usize,
 }
 
 /// For the error of a catalog read, which may call its own outcome unknown.

@@ -62,6 +62,7 @@ async fn write_outcomes() {
         applies_requirements_to_a_routed_name,
         lifts_the_step_limit_for_a_sender_that_cannot_split,
         separates_tenants,
+        fails_the_transfer_of_rsyslog_without_a_usable_key,
         refuses_an_update_that_two_pipelines_would_erase,
         reads_what_rsyslog_does_not_escape,
         treats_an_equal_upsert_as_another_document,
@@ -221,6 +222,17 @@ async fn gives_each_cause_its_outcome(client: Client) {
         assert_eq!(count_lines(&valid_service).await - counts.0, u64::from(status == 200), "{cause:?}");
     };
     futures::future::join_all(CAUSES.map(check_cause)).await;
+}
+
+async fn fails_the_transfer_of_rsyslog_without_a_usable_key(client: Client) {
+    let role = json!({"indices": [{"names": ["logs-*"], "privileges": ["read"]}]});
+    let (reader, _) = create_key(&client, role, json!({})).await;
+    for (sender, expected_status) in
+        [(reader, 403), (client.with_header("authorization", "ApiKey YTpi"), 401)]
+    {
+        assert_eq!(send_lines(&sender, Protocol::Bulk, "/_syslog-ng", &["app"]).await.0, expected_status);
+        assert_eq!(send_lines(&sender, Protocol::Bulk, "/_rsyslog", &["app"]).await.0, 0);
+    }
 }
 
 async fn repeats_no_repaired_line_with_an_id(client: Client) {
@@ -479,4 +491,6 @@ async fn stores_a_bulk_above_the_memory_share() {
         create_bulk(&[&line]).repeat(150_000) + &create_bulk(&[&format!(r#"{{"a":[{nested_arrays}]}}"#)]);
     client.fetch_json("POST /large/_bulk?pipeline=tag&filter_path=errors", bulk).await;
     assert_eq!(client.count_documents("large").await, 150_000);
+    let path = "POST /many/_bulk?pipeline=tag";
+    assert_eq!(client.send_request(path, create_bulk(&["{}"]).repeat(500_000)).await.status, 413);
 }

@@ -1,0 +1,8 @@
+# rsyslog dropped its batches after a 401 or a 413
+
+- **Found by** an independent model's test of clients and connectors, with the real rsyslog.
+- **Symptom.** While its key was expired, it lost 100 of 101 lines. It lost 48 of 50 long lines that a pipeline enlarged past the memory share.
+- **Cause.** Only transient errors failed the transfer, and rsyslog drops a batch after any complete response.
+- **Fix.** So do 401, 403, 413 and 500. rsyslog then repeats the batch line by line, which ends a 413.
+- **Cost.** A wrong key stops rsyslog's queue until it is replaced. A client with rsyslog's headers and no prefix gets a closed connection instead of those statuses.
+- **Test.** `fails_the_transfer_of_rsyslog_without_a_usable_key`.
