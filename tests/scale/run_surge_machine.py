@@ -29,6 +29,7 @@ from pathlib import Path
 ROLES = ("blob", "coordinator", "indexer", "generator", "searcher", "surge-searcher")
 STORE_RESTART_S, SEARCHER_START_S, RAMP_START_S = -60, -25, 60
 SCALE_IN_START_S, SCALE_IN_DURATION_S, END_S = 360, 48, 420
+ZONE_COUNT, ZONE_KILL_S, ZONE_RESTART_S = 3, 216, 276
 FIRST_SAMPLE_S, SAMPLE_INTERVAL_S = -30, 5
 PROFILE_START_S, PROFILE_DURATION_S = 225, 20
 PROBE_PORT, PROBE_CYCLE_S, MAX_PROBE_INTERVAL_S = 9100, 20, 0.1
@@ -66,6 +67,7 @@ def parse_options() -> argparse.Namespace:
     add_option("--setup-scale", type=float, default=1.0, help="multiplies the waits before the timeline")
     add_option("--search-rate", type=float, help="in the timeline stage")
     add_option("--perf-binary", help="records a CPU profile of this machine on the plateau")
+    add_option("--kill-zone", action="store_true", help="`zone-killed`; needs three coordinators")
     add_option("--blob-args", default="")
     add_option("--indexer-args", default="--memory-cache-mb=256 --disk-cache-mb=8899 --id-memory-mb=1330")
     add_option("--searcher-args", default="--memory-cache-mb=2761 --disk-cache-mb=0")
@@ -120,6 +122,21 @@ class Machine:
         ports = range(first_port, first_port + 2 * process_count, 2)
         return [f"{name}:{port}" for port in ports for name in self.hosts[role]]
 
+    def get_zone(self, address: str) -> int:
+        roles = ROLES[-2:] if self.role in ROLES[-2:] else [self.role]
+        return [node for role in roles for node in self.list_addresses(role)].index(address) % ZONE_COUNT
+
+    def kill_and_restart_node(
+        self, address: str, cores: list[int], arguments: str
+    ) -> subprocess.Popen[bytes]:
+        self.sleep_until(ZONE_KILL_S)
+        os.kill(self.read_process_id(address.split(":")[1]), signal.SIGKILL)
+        self.sleep_until(ZONE_RESTART_S)
+        return self.start_node(address, cores, arguments)
+
+    def is_in_killed_zone(self, address: str) -> bool:
+        return bool(self.options.kill_zone) and self.get_zone(address) == 0
+
     def get_unix_time(self, timeline_s: float) -> float:
         scale = self.options.time_scale if timeline_s > 0 else self.options.setup_scale
         return float(self.options.start_at + timeline_s * scale)
@@ -147,6 +164,7 @@ class Machine:
         command = ["taskset", "-c", ",".join(map(str, cores)), f"{options.binary_dir}/dunlin", "node"]
         command += [f"--role={self.role.removeprefix('surge-')}", f"--store={store}", "--log-format=json"]
         command += [f"--listen={options.listen_host}:{port}", f"--advertise={address}"]
+        command += [f"--zone=zone-{self.get_zone(address)}"] if options.kill_zone else []
         return self.start_process(
             port, [*command, f"--data-dir={options.data_dir / port}", *extra_arguments.split()]
         )
@@ -165,6 +183,11 @@ class Machine:
             f"--blob-services={','.join(self.list_addresses('blob'))}",
             f"--output-dir={options.output_dir}",
         ]
+        if options.kill_zone:
+            arguments += [
+                "--disturbance=zone-killed",
+                f"--coordinators={','.join(self.list_addresses('coordinator'))}",
+            ]
         command = [f"{options.binary_dir}/dunlin-bench", "surge", *options.bench_args.split(), *arguments]
         return self.start_process("generator", command)
 
@@ -177,7 +200,9 @@ class Machine:
             time.sleep(35 * self.options.setup_scale)
             self.start_generator().wait()
         elif self.role in ("coordinator", "indexer"):
-            time.sleep(10 * self.options.setup_scale)
+            # The first coordinator must become the leader.
+            is_standby = self.host in self.hosts["coordinator"][1:]
+            time.sleep((20 if is_standby else 10) * self.options.setup_scale)
             arguments = self.options.indexer_args if self.role == "indexer" else ""
             print(f"exit status {self.start_node(self.nodes[0], self.cores, arguments).wait()}")
 
@@ -188,6 +213,8 @@ class Machine:
         offsets = range(self.nodes.index(address) * core_count, (self.nodes.index(address) + 1) * core_count)
         cores = [self.cores[-1 - offset % len(self.cores)] for offset in offsets]
         process = self.start_node(address, cores, self.options.searcher_args)
+        if self.is_in_killed_zone(address):
+            process = self.kill_and_restart_node(address, cores, self.options.searcher_args)
         if self.role == "surge-searcher":
             addresses = self.list_addresses(self.role)
             self.sleep_until(
@@ -293,6 +320,9 @@ class Machine:
             threads = [threading.Thread(target=self.run_searcher, args=(address,)) for address in self.nodes]
             for thread in threads:
                 thread.start()
+        if self.role in ("coordinator", "indexer") and self.is_in_killed_zone(self.nodes[0]):
+            arguments = options.indexer_args if self.role == "indexer" else ""
+            self.kill_and_restart_node(self.nodes[0], self.cores[-2:], arguments)
         # Python starts no thread once the main one has ended.
         self.sleep_until(END_S + SAMPLE_INTERVAL_S)
 
