@@ -6,7 +6,6 @@ Trigger: `doc` lacks `level`, which the condition reads. The control repeats the
 # Expected failure: always
 
 from known_support import KnownCluster, require_success, send_until_answered
-from pipeline_support import create_index
 from script_support import run_script
 
 CONDITION = "ctx.level == 'debug'"
@@ -21,7 +20,8 @@ def list_lost_updates(is_control: bool) -> tuple[list[str], list[str]]:
     with KnownCluster() as cluster:
         port = cluster.get_node("searcher").port
         for name, processor in CASES.items():
-            create_index(port, name, [processor])
+            require_success(port, "PUT", f"/_ingest/pipeline/{name}", {"processors": [processor]})
+            require_success(port, "PUT", f"/{name}", {"settings": {"final_pipeline": name}})
             require_success(port, "PUT", f"/{name}/_doc/1", {"level": "info", "note": "old"})
             document = {"note": "new"} | ({"level": "info"} if is_control else {})
             response = send_until_answered(port, "POST", f"/{name}/_update/1", {"doc": document})
