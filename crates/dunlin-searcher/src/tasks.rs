@@ -64,6 +64,7 @@ struct TaskRegistration<'a> {
     node: &'a SearcherNode,
     task: &'a SearchTask,
     outcome: &'static str,
+    is_refused: bool,
     timeout_limit: Option<Arc<TimeoutLimit>>,
 }
 
@@ -72,7 +73,12 @@ impl Drop for TaskRegistration<'_> {
         self.node.tasks.lock().remove(&self.task.number);
         let SearchTask { ticket, tenant, indexes, .. } = self.task;
         if let Some(limit) = &self.timeout_limit {
-            let duration = ticket.measure_duration_without_views(ticket.arrival_time);
+            // A refusal is no timeout, however late it is.
+            let duration = if self.is_refused {
+                Duration::ZERO
+            } else {
+                ticket.measure_duration_without_views(ticket.arrival_time)
+            };
             limit.remove_search(
                 self.outcome == "completed",
                 duration,
@@ -177,7 +183,8 @@ impl SearcherNode {
             .then(|| self.pass_timeout_limit(tenant, routing_key, range_age))
             .transpose()?;
         self.tasks.lock().insert(task.number, task.clone());
-        let mut registration = TaskRegistration { node: self, task, outcome: "abandoned", timeout_limit };
+        let mut registration =
+            TaskRegistration { node: self, task, outcome: "abandoned", is_refused: false, timeout_limit };
         if task.indexes.len() >= MIN_HEAVY_INDEX_COUNT {
             task.ticket.set_class(dunlin_scheduler::SearchClass::Heavy);
         }
@@ -218,6 +225,7 @@ impl SearcherNode {
             Err(_) if options.timeout.is_some_and(|timeout| age >= timeout) => "timed_out",
             Err(_) => "failed",
         };
+        registration.is_refused = matches!(&result, Err(error) if error.kind == ErrorKind::Overloaded);
         if registration.outcome == "completed" {
             self.search_costs.record_answer(
                 estimate,
