@@ -7,5 +7,6 @@
   of the searchers reach the store, it loses its replicas and fails `/_ready`.
 - **Failed attempt.** Probing only after a failed request. A searcher with warm caches kept its replicas until a search needed the store, and that search failed: 10 of 60 seeds.
 - **Cost, by design.** One GET per searcher every 10 s, and at most 20 a second per cluster.
-- **Not covered.** A searcher that can read `meta/` but no data prefix.
+- **A searcher that read `meta/` but no data prefix** still kept its replicas, since each answered probe ended the silence of its data reads. It now probes a missing key of each data prefix in turn, at the same cost.
+  One refusing prefix moves nothing, and neither does the loss of `meta/` alone. Probing all eight at once was rejected: it would multiply a large tier's requests in an outage.
 - **Test.** `tests/reproductions/searcher_without_store_keeps_replicas.py`, the scenario `searcher-loses-store`, and `lasting_faults.rs` in `dunlin-cluster`.

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_store::Store;
-use dunlin_store::layout::STORE_ID_KEY;
+use dunlin_store::layout::{DATA_PREFIX_COUNT, STORE_ID_KEY};
+use dunlin_store::{KeySelection, Store};
 
 use super::Link;
 use crate::Role;
@@ -35,6 +35,7 @@ impl Link {
         let min_silence = if self.role == Role::Indexer { MIN_INDEXER_SILENCE } else { PROBE_DELAY };
         // The leader's renewals show whether that store is up.
         let needs_observer = self.role == Role::Indexer || store_index != store.get_record_store_index();
+        let mut data_keys = self.list_data_probe_keys(&store, store_index).into_iter().cycle();
         loop {
             self.environment.sleep(POLL_INTERVAL).await;
             let member_count = self.state.read().members.len() as u32;
@@ -43,7 +44,13 @@ impl Link {
             let (mut is_silent, mut is_unreachable) = (false, false);
             if store.get_store_silence_duration(store_index) >= PROBE_DELAY || now - probe_time >= interval {
                 probe_time = now;
-                self.environment.run_with_timeout(PROBE_TIMEOUT, store.probe_store(store_index)).await;
+                let probe = async {
+                    match data_keys.next() {
+                        Some(key) => _ = store.get_object(&key).await,
+                        None => _ = store.probe_store(store_index).await,
+                    }
+                };
+                self.environment.run_with_timeout(PROBE_TIMEOUT, probe).await;
                 is_silent = store.get_store_silence_duration(store_index) >= min_silence;
                 if is_silent
                     && needs_observer
@@ -62,6 +69,17 @@ impl Link {
                 local.unavailable_stores.insert(store_index);
             }
         }
+    }
+
+    /// A searcher needs the data prefixes, so it reads a missing key of each in turn: an answer for `meta/` would hide their loss.
+    fn list_data_probe_keys(&self, store: &Store, store_index: usize) -> Vec<String> {
+        (0..DATA_PREFIX_COUNT)
+            .map(|offset| format!("data-{}/probe", self.node_id.0.wrapping_add(offset) % DATA_PREFIX_COUNT))
+            .filter(|key| {
+                self.role == Role::Searcher
+                    && store.get_backend().locate_endpoints(KeySelection::Key(key)) == [store_index]
+            })
+            .collect()
     }
 
     /// Asks the other live indexer that `observer_index` selects. After a failure, `observer_index` selects the next.

@@ -1,11 +1,16 @@
 //! A cluster of membership-only nodes on the in-memory network and store.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use dunlin_cluster::*;
 use dunlin_core::{Environment, NodeId, TaskGuard};
-use dunlin_store::{LatencyProfile, MemoryBackend, Store};
+use dunlin_store::{
+    BackendError, BackendResult, ETag, LatencyProfile, ListPage, MemoryBackend, PutCondition, Store,
+    StoreBackend, StoredObject,
+};
 use parking_lot::Mutex;
 
 pub struct TestCluster {
@@ -27,7 +32,36 @@ pub struct TestNode {
     pub coordinator: Option<Coordinator>,
     /// Reported together with the assigned shards, as if they were served.
     pub load: Arc<Mutex<LoadReport>>,
+    /// The store rejects this node's reads of the keys that start with it.
+    pub denied_prefix: Arc<Mutex<Option<&'static str>>>,
     _report_task: TaskGuard,
+}
+
+struct DenyingBackend {
+    backend: MemoryBackend,
+    denied_prefix: Arc<Mutex<Option<&'static str>>>,
+}
+
+#[async_trait::async_trait]
+impl StoreBackend for DenyingBackend {
+    async fn get_object(&self, key: &str, range: Option<Range<u64>>) -> BackendResult<StoredObject> {
+        if self.denied_prefix.lock().is_some_and(|prefix| key.starts_with(prefix)) {
+            return Err(BackendError::Rejected("AccessDenied".into()));
+        }
+        self.backend.get_object(key, range).await
+    }
+
+    async fn put_object(&self, key: &str, body: Vec<Bytes>, condition: PutCondition) -> BackendResult<ETag> {
+        self.backend.put_object(key, body, condition).await
+    }
+
+    async fn list_page(&self, prefix: &str, start_after: Option<&str>) -> BackendResult<ListPage> {
+        self.backend.list_page(prefix, start_after).await
+    }
+
+    async fn delete_objects(&self, keys: &[String]) -> BackendResult<()> {
+        self.backend.delete_objects(keys).await
+    }
 }
 
 impl TestCluster {
@@ -51,6 +85,8 @@ impl TestCluster {
         let environment = Environment::create_seeded(self.node_count);
         let id = NodeId(environment.generate_random_u64());
         let backend = self.backend.with_latency(environment.clone(), LatencyProfile::CLOUD);
+        let denied_prefix = Arc::default();
+        let backend = DenyingBackend { backend, denied_prefix: Arc::clone(&denied_prefix) };
         let store = Store::new(environment.clone(), Arc::new(backend));
         let rpc_config = RpcConfig { node_id: Some(id), ..RpcConfig::new(address.into()) };
         let transport = self.network.create_transport(&address.into());
@@ -73,7 +109,16 @@ impl TestCluster {
             membership.clone(),
             load.clone(),
         ));
-        TestNode { id, environment, server, membership, coordinator, load, _report_task: report_task }
+        TestNode {
+            id,
+            environment,
+            server,
+            membership,
+            coordinator,
+            load,
+            denied_prefix,
+            _report_task: report_task,
+        }
     }
 
     pub async fn start_nodes(&mut self, role: Role, count: usize) -> Vec<TestNode> {

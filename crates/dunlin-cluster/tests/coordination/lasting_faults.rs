@@ -218,6 +218,19 @@ async fn searchers_without_store_are_cut_off_only_while_they_are_a_minority() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn searcher_that_reads_no_data_prefix_is_cut_off_until_it_reads_some() {
+    let (cluster, nodes) = start_cluster().await;
+    for (prefix, expected_indexes) in [("data-3/", &[][..]), ("data-", &[0]), ("data-3/", &[])] {
+        *nodes.searchers[0].denied_prefix.lock() = Some(prefix);
+        cluster.advance_time(20.0).await;
+        for _ in 0..100 {
+            assert_eq!(list_cut_off_indexes(&nodes.searchers), expected_indexes, "prefix={prefix}");
+            cluster.advance_time(1.0).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_that_loses_the_leader_and_an_owner_is_cut_off_only_while_the_leader_runs() {
     let (cluster, mut nodes) = start_cluster().await;
     nodes.coordinators.retain(TestNode::is_leader);
