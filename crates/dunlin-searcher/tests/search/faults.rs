@@ -196,9 +196,7 @@ async fn partial_search_waits_once_for_a_failing_store() {
     for (has_cached_columns, timeout_seconds) in
         [(false, None), (true, None), (false, Some(10)), (true, Some(1))]
     {
-        // The rows of the hits must be only in the store.
-        let config = SearcherConfig { warms_homes: false, ..SearcherConfig::default() };
-        let mut cluster = TestCluster::start(1, config).await;
+        let mut cluster = TestCluster::start(1, SearcherConfig::default()).await;
         let index = create_index(1, &[1]);
         for _ in 0..12 {
             cluster.add_segment(&index, 1, 20_000, Residence::StoreOnly).await;

@@ -67,6 +67,21 @@ async fn second_search_loads_one_whole_copy_if_it_fits() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn home_loads_nothing_ahead_into_a_cache_that_its_searches_fill() {
+    let (mut cluster, index) =
+        (TestCluster::start(0, SearcherConfig::default()).await, create_index(1, &[1]));
+    cluster.cache_bytes = 128 << 10;
+    cluster.add_searchers(1).await;
+    cluster.add_segment(&index, 1, 70_000, Residence::OwnerAndStore).await;
+    for _ in 0..2 {
+        cluster.assert_search(&[&index]).await;
+    }
+    cluster.sleep_millis(5_000).await;
+    // Only the footer, which lists the chunks.
+    assert!(cluster.sum_statuses(|status| status.bytes_from_store) < 1 << 10);
+}
+
+#[tokio::test(start_paused = true)]
 async fn cold_replica_reads_from_homes_instead_of_the_store() {
     let config = SearcherConfig { max_local_rows_per_core: 1_000, ..SearcherConfig::default() };
     let (mut cluster, index) = (TestCluster::start(4, config).await, create_index(1, &[1]));
