@@ -45,7 +45,7 @@ Only the last was built and measured. The other figures are estimates from `dunl
 - **Generated ids prefer a shard of the router's zone**, up to that zone's share of the index's shards, and not if its owner is busy. The measured run has no index with several shards, so only a unit test covers this.
 - **Balancing and drains keep a shard in its zone** where they can. A failover does not: the next indexer of that zone is the most likely to fail too.
 
-The standbys of large units were removed later, once shard units were small ([replica-moves.md](replica-moves.md)).
+The standbys of large units were removed once shard units were small, and [restored](bugs/lost-zone-leaves-busy-units-cold.md) for other zones.
 
 ## What went wrong
 

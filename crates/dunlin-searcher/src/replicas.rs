@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::fill::{ChunkRead, FillCause, split_reads};
+use crate::fill::{ChunkRead, FillCause, StoreAccess, split_reads};
 use crate::messages::WorkingSetRequest;
 use crate::node::SearcherNode;
 
@@ -30,6 +30,8 @@ const SURGE_BATCH_BYTES: u64 = 1 << 20;
 /// At this interval a standby's chunks count as idle for at most one interval. So warming does not replace them, and they
 /// do not displace what this node's own searches keep reading.
 const STANDBY_RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
+/// A smaller segment is soon merged away, so a standby does not load it.
+const MIN_STANDBY_SEGMENT_BYTES: u64 = 1 << 20;
 
 pub(crate) struct LocalReplicas {
     node: Arc<SearcherNode>,
@@ -163,7 +165,7 @@ impl LocalReplicas {
         reads
     }
 
-    /// Keeps the chunks that a new replica would load from this node. It loads nothing.
+    /// Keeps the chunks that a new replica would load from this node.
     async fn run_standby(self: Arc<Self>, unit: UnitKey) {
         let (environment, cache) = (&self.node.environment, &self.node.reads.loader.cache);
         let home_segments = self.node.list_home_segments(unit).into_iter();
@@ -172,11 +174,39 @@ impl LocalReplicas {
             segments.push((source, chunks.into_iter().map(|(chunk, _)| chunk).collect()));
         }
         segments.retain(|(source, _)| source.location != SegmentLocation::Fresh);
+        // Eviction writes the chunks to such a disk, as the planner assumes. In memory they would displace those of served units.
+        let fits_on_disk = cache.get_disk_capacity() >= cache.get_memory_capacity();
         loop {
             for (source, chunks) in &segments {
-                cache.renew_in_memory(source.segment, chunks.iter().copied(), STANDBY_RENEWAL_INTERVAL);
+                match fits_on_disk {
+                    true => cache.renew_on_disk(source.segment),
+                    false => cache.renew_in_memory(
+                        source.segment,
+                        chunks.iter().copied(),
+                        STANDBY_RENEWAL_INTERVAL,
+                    ),
+                }
             }
+            self.load_zone_standby(unit).await;
             environment.sleep(environment.apply_jitter(STANDBY_RENEWAL_INTERVAL)).await;
+        }
+    }
+
+    /// The standby of a shard unit that no searcher of its zone serves loads the committed working set, since the other
+    /// zone may be lost. It reads the store, which is not billed as traffic between zones. No other standby loads anything.
+    async fn load_zone_standby(&self, unit: UnitKey) {
+        let (peers, topology) = (&self.node.peers, self.node.peers.topology.get_topology());
+        let is_served_in_zone = topology
+            .list_replicas(unit, ReplicaState::is_serving)
+            .any(|member| peers.is_in_local_zone(member));
+        if unit.is_shard_unit() && !is_served_in_zone {
+            let mut reads = self.list_missing_reads(unit).await;
+            reads.retain(|read| {
+                read.source.location != SegmentLocation::Fresh
+                    && read.source.byte_count >= MIN_STANDBY_SEGMENT_BYTES
+            });
+            reads.iter_mut().for_each(|read| read.store_access = StoreAccess::Preferred);
+            self.node.reads.loader.load_paced(&reads, FillCause::Standby).await;
         }
     }
 

@@ -49,7 +49,7 @@ const MIN_WARMED_SEGMENT_BYTES: u64 = 256 << 10;
 /// A segment that may be merged again is not loaded before this age.
 const MIN_SMALL_SEGMENT_AGE: Timestamp = MINUTE;
 /// By `ChunkClass`: just enough reads to cover the store's latency at the rate of `load_paced`, so that a slower store gets fewer.
-const PENDING_SEGMENTS_PER_CORE: [usize; 2] = [16, 2];
+const PENDING_SEGMENTS_PER_CORE: [usize; 2] = [16, 8];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ChunkClass {

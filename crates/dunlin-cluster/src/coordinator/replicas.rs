@@ -13,7 +13,9 @@ use dunlin_core::{HashMap, MonotonicTime, NodeId, Timestamp};
 
 use self::capacity::{Capacity, Demand, SATURATED_SHARE};
 use self::moves::MovePlanner;
-use self::zones::{choose_zone, list_shard_zones, move_replica_to_origin};
+use self::zones::{
+    add_zone_standby, choose_zone, list_shard_zones, list_zone_standbys, move_replica_to_origin,
+};
 use crate::ReplicaState::{Draining, Loading, Serving, Standby};
 use crate::{
     AssignmentTable, Member, MemberStatus, Replica, ReplicaReport, ReplicaState, Role, UnitKey, UnitLoad,
@@ -147,8 +149,8 @@ impl Unit<'_> {
         active.map(|replica| replica.node)
     }
 
-    fn find_standby(&self) -> Option<NodeId> {
-        self.replicas.iter().find(|replica| replica.state == Standby).map(|replica| replica.node)
+    fn list_standbys(&self) -> impl Iterator<Item = NodeId> {
+        self.replicas.iter().filter(|replica| replica.state == Standby).map(|replica| replica.node)
     }
 
     fn is_in_transition(&self) -> bool {
@@ -168,7 +170,7 @@ impl Unit<'_> {
         for &Replica { node, state } in &self.replicas {
             if matches!(state, Loading | Serving) {
                 capacity.add_demand(node, demand, sign);
-            } else if self.find_oldest_searcher(capacity) == Some(node) {
+            } else if state == Standby || self.find_oldest_searcher(capacity) == Some(node) {
                 capacity.add_demand(node, demand.compute_standby_demand(), sign);
             }
         }
@@ -234,19 +236,14 @@ impl Unit<'_> {
         for _ in (count..min_count).take(max_load_count.saturating_sub(self.count_replicas(Loading))) {
             // The standby's searcher has shed the unit, so it takes no growth that would overload it again.
             let is_replacement = capacity.is_scaling_in() || self.count_replicas(Serving) == 0;
-            let standby = self.find_standby();
-            let node = standby
-                .filter(|node| !capacity.may_drain_next(*node))
-                .filter(|node| is_replacement || capacity.has_spare_cpu(*node, demand))
-                .or_else(|| {
-                    capacity.choose_searcher(
-                        &self.replicas,
-                        (demand, None),
-                        choose_zone(self, capacity),
-                        |_| true,
-                    )
-                })
-                .or(standby);
+            let zone = choose_zone(self, capacity);
+            let takes_growth = |node| {
+                capacity.has_spare_cpu(node, demand) && zone.is_none_or(|_| capacity.get_zone(node) == zone)
+            };
+            let node = (self.list_standbys())
+                .find(|node| !capacity.may_drain_next(*node) && (is_replacement || takes_growth(*node)))
+                .or_else(|| capacity.choose_searcher(&self.replicas, (demand, None), zone, |_| true))
+                .or(self.list_standbys().next());
             let Some(node) = node else { break };
             self.start_loading(node);
         }
@@ -273,7 +270,7 @@ impl Unit<'_> {
         }
     }
 
-    /// Lets `Loading` replicas serve when they are due. Then, of the others, only the standby remains.
+    /// Lets `Loading` replicas serve when they are due. Then, of the others, only the standbys remain.
     fn advance_states(
         &mut self,
         capacity: &Capacity,
@@ -301,7 +298,9 @@ impl Unit<'_> {
             let standby = self
                 .find_oldest_searcher(capacity)
                 .filter(|_| now - self.history.standby_time < STANDBY_LIFETIME);
-            self.replicas.retain(|replica| replica.state == Serving || Some(replica.node) == standby);
+            let mut standbys = list_zone_standbys(self, capacity);
+            standbys.extend(standby);
+            self.replicas.retain(|replica| replica.state == Serving || standbys.contains(&replica.node));
             self.replicas
                 .iter_mut()
                 .filter(|replica| replica.state == Draining)
@@ -370,7 +369,7 @@ impl ReplicaPlanner {
         });
         let may_rebalance = now >= self.next_rebalance_time && self.last_drain.is_none();
         // One unit in each interval.
-        let mut may_change_zone = may_rebalance;
+        let (mut may_change_zone, mut may_add_standby) = (may_rebalance, may_rebalance);
         for unit in &mut units {
             let key = unit.key;
             let is_loaded =
@@ -379,11 +378,12 @@ impl ReplicaPlanner {
                 unit.resize_replicas(capacity);
                 may_change_zone = may_change_zone && !move_replica_to_origin(unit, capacity);
                 unit.advance_states(capacity, is_loaded, now);
+                may_add_standby = may_add_standby && !add_zone_standby(unit, capacity);
             });
         }
         if may_rebalance {
             self.next_rebalance_time = now + PLAN_INTERVAL;
-            self.moves.plan_moves(&mut units, &mut capacity, now);
+            self.moves.plan_moves(&mut units, &mut capacity);
         }
         for Unit { key, replicas, .. } in units {
             if replicas.is_empty() {

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use super::{ChunkLoader, ChunkRead, FillCause, split_reads};
 
 /// By descending priority: moved replicas, other copies, the small chunks of homes, and their large ones.
-const BYTES_PER_CORE_SECOND: [f64; 4] = [120e6, 60e6, 40e6, 5e6];
+const BYTES_PER_CORE_SECOND: [f64; 4] = [120e6, 60e6, 60e6, 30e6];
 /// Loads of this priority or a lower one pause while searches wait for a core, for bytes or for the store.
 const WARMING_PRIORITY: usize = 2;
 /// Searches on both nodes wait behind at most one such batch. It is too large to be compressed.
@@ -30,28 +30,41 @@ pub(super) struct BackgroundBudget {
     end_times: Mutex<[MonotonicTime; BYTES_PER_CORE_SECOND.len()]>,
     /// The recent bytes that searches and new replicas wait for.
     awaited_bytes: AtomicU64,
+    /// The loads of homes' small chunks in progress. Their large chunks wait for them, so the two never add up at the store.
+    warming_count: AtomicU64,
 }
 
 impl Default for BackgroundBudget {
     fn default() -> Self {
         let turns = std::array::from_fn(|_| Semaphore::new(1));
-        Self { turns, end_times: Mutex::default(), awaited_bytes: AtomicU64::new(0) }
+        Self {
+            turns,
+            end_times: Mutex::default(),
+            awaited_bytes: AtomicU64::new(0),
+            warming_count: AtomicU64::new(0),
+        }
     }
 }
 
-/// Counts its bytes as awaited until it is dropped.
-pub(crate) struct AwaitedBytes<'a>(&'a AtomicU64, u64);
+/// Adds an amount to a counter until it is dropped.
+pub(crate) struct CounterGuard<'a>(&'a AtomicU64, u64);
 
-impl Drop for AwaitedBytes<'_> {
+impl<'a> CounterGuard<'a> {
+    fn new(counter: &'a AtomicU64, amount: u64) -> Self {
+        counter.fetch_add(amount, Ordering::Relaxed);
+        Self(counter, amount)
+    }
+}
+
+impl Drop for CounterGuard<'_> {
     fn drop(&mut self) {
         self.0.fetch_sub(self.1, Ordering::Relaxed);
     }
 }
 
 impl ChunkLoader {
-    pub(crate) fn register_awaited_bytes(&self, byte_count: u64) -> AwaitedBytes<'_> {
-        self.budget.awaited_bytes.fetch_add(byte_count, Ordering::Relaxed);
-        AwaitedBytes(&self.budget.awaited_bytes, byte_count)
+    pub(crate) fn register_awaited_bytes(&self, byte_count: u64) -> CounterGuard<'_> {
+        CounterGuard::new(&self.budget.awaited_bytes, byte_count)
     }
 
     fn is_under_pressure(&self, read: &ChunkRead) -> bool {
@@ -70,7 +83,9 @@ impl ChunkLoader {
             let end_time = budget.end_times.lock()[..=priority].iter().copied().max().unwrap_or_default();
             if end_time > environment.get_monotonic_time() {
                 environment.sleep_until(end_time).await;
-            } else if priority >= WARMING_PRIORITY && self.is_under_pressure(&batch[0]) {
+            } else if priority >= WARMING_PRIORITY && self.is_under_pressure(&batch[0])
+                || priority > WARMING_PRIORITY && budget.warming_count.load(Ordering::Relaxed) > 0
+            {
                 environment.sleep(environment.apply_jitter(PAUSE_DURATION)).await;
             } else {
                 break;
@@ -94,6 +109,7 @@ impl ChunkLoader {
         let is_missing =
             |read: &ChunkRead| self.cache.get_from_memory(read.source.segment, read.chunk).is_none();
         let reads = Vec::from_iter(reads.iter().copied().filter(is_missing));
+        let _warming = CounterGuard::new(&self.budget.warming_count, (priority == WARMING_PRIORITY).into());
         for batch in split_reads(&reads, BATCH_BYTES) {
             self.acquire_budget(priority, batch).await;
             self.load_chunks(batch, cause).await;

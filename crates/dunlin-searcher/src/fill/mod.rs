@@ -138,6 +138,7 @@ pub(crate) enum FillCause {
     Prefetch,
     NewReplica,
     MovedReplica,
+    Standby,
     /// The segment's owner has served several fetches that lacked them.
     RepeatedFetch,
     /// The segment's home has served several searches that lacked them.
@@ -182,6 +183,7 @@ impl SegmentSource {
             "prefetch",
             "new_replica",
             "moved_replica",
+            "standby",
             "repeated_fetch",
             "repeated_search",
             "child",

@@ -55,6 +55,8 @@ pub struct TestCluster {
     /// The first owns every shard. The second is an indexer that runs `client`. The rest are `searchers`.
     pub nodes: Vec<TestNode>,
     pub searchers: Vec<Searcher>,
+    /// One for each of `searchers`.
+    pub caches: Vec<ByteCache>,
     pub client: SearchClient,
     /// The live rows by timestamp, which is unique.
     rows: BTreeMap<Timestamp, Row>,
@@ -172,6 +174,7 @@ impl TestCluster {
             read_limit: None,
             nodes,
             searchers: Vec::new(),
+            caches: Vec::new(),
             rows: BTreeMap::new(),
             next_segment_number: 0,
         };
@@ -199,6 +202,7 @@ impl TestCluster {
                 None => Store::new(environment.clone(), Arc::new(backend)),
             };
             let (membership, config) = (node.membership.clone(), self.config.clone());
+            self.caches.push(cache.clone());
             self.searchers.push(Searcher::start(
                 &environment,
                 store,

@@ -133,3 +133,50 @@ async fn standby_keeps_its_columns_while_its_cache_turns_over() {
         assert_eq!(copied_bytes == 0, is_standby, "{copied_bytes} bytes");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn standby_with_a_disk_leaves_the_memory_to_the_units_that_its_searcher_serves() {
+    let config = SearcherConfig { max_local_rows_per_core: 1_000_000, ..SearcherConfig::default() };
+    let mut cluster = TestCluster::start(0, config).await;
+    (cluster.cache_bytes, cluster.disk_cache_bytes) = (2 << 20, 1 << 30);
+    cluster.add_searchers(2).await;
+    let indexes = [1, 2, 3, 4, 5].map(|number| create_index(number, &[1]));
+    cluster.next_timestamp = cluster.environment.get_wall_time() - 50 * MINUTE;
+    for index in &indexes {
+        cluster.assign_replicas(index, [(0, Serving)]);
+        cluster.add_segment(index, 1, 110_000, Residence::StoreOnly).await;
+    }
+    let [moved_index, served_indexes @ ..] = &indexes;
+    cluster.assert_search(&[moved_index]).await;
+    cluster.sleep_millis(5_000).await;
+    cluster.assign_replicas(moved_index, [(1, Serving), (0, Standby)]);
+    for index in served_indexes {
+        cluster.sleep_millis(50_000).await;
+        cluster.assert_search(&[index]).await;
+    }
+    cluster.sleep_millis(5_000).await;
+    let segments = cluster.owner.lock().shards[&moved_index.shards[0]].history[&moved_index.uuid][0].clone();
+    assert!(segments.iter().all(|(id, entry)| !cluster.caches[0].is_in_memory(*id, entry.summary.footer)));
+    cluster.assign_replicas(moved_index, [(0, Serving)]);
+    assert!(cluster.assert_search(&[moved_index]).await < STORE_LATENCY);
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_in_another_zone_is_warm_when_the_serving_zone_is_lost() {
+    for (standby_zone, is_warm) in [("other", true), ("origin", false)] {
+        let (mut cluster, index) = start_cluster(55 * MINUTE, 64 << 20, 0).await;
+        for (searcher_index, zone) in ["origin", standby_zone].into_iter().enumerate() {
+            cluster.get_searcher_node(searcher_index).member.zone = dunlin_cluster::Zone::new(zone);
+        }
+        cluster.assign_replicas(&index, [(0, Serving), (1, Standby)]);
+        cluster.sleep_millis(5_000).await;
+        assert_eq!(cluster.list_statuses(|status| status.bytes_from_peers)[1], 0);
+        cluster.nodes.remove(2).server.stop();
+        cluster.publish_state(dunlin_core::NodeId(0));
+        let mut call = create_call(&[&index]);
+        call.request.size = 0;
+        let (response, duration) = cluster.measure(cluster.client.search(call)).await;
+        assert_eq!(response.unwrap().result.total.unwrap().value, cluster.compute_answer(&[&index]).0);
+        assert_eq!(duration < STORE_LATENCY, is_warm, "{duration:?}");
+    }
+}

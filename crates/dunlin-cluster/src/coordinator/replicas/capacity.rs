@@ -207,6 +207,10 @@ impl Capacity {
         (searcher_count * count_per_searcher.max(1.0)).round() as usize
     }
 
+    pub fn has_disk(&self, node: NodeId) -> bool {
+        self.get_searcher(node).is_some_and(|searcher| searcher.disk_bytes >= searcher.memory_bytes)
+    }
+
     pub fn is_available(&self, node: NodeId) -> bool {
         self.indexes.contains_key(&node)
     }
@@ -252,6 +256,13 @@ impl Capacity {
     pub fn has_spare_cpu(&self, node: NodeId, added: Demand) -> bool {
         self.get_searcher(node)
             .is_some_and(|searcher| self.list_pressures(searcher, added)[0] <= RELIEVED_PRESSURE)
+    }
+
+    /// Whether the working sets and the standbys leave room for `added` in the cache.
+    pub fn has_spare_memory(&self, node: NodeId, added: Demand) -> bool {
+        self.get_searcher(node).is_some_and(|searcher| {
+            searcher.count_memory_bytes(added) <= RELIEVED_PRESSURE * searcher.memory_bytes
+        })
     }
 
     /// Whether the working sets of the active replicas exceed the whole cache.

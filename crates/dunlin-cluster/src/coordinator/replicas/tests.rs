@@ -167,12 +167,27 @@ fn overloaded_searchers_shed_units_until_they_fit() {
     for (busy_cores, working_set_bytes, expected_count) in [(0.03, 0, 2), (0.001, 160_000_000, 4)] {
         let mut tier = Tier { working_set_bytes, ..Tier::start(vec![busy_cores; 40]) };
         tier.add_searchers(26);
-        tier.run_seconds(40);
+        tier.run_seconds(20);
         let table = tier.table.clone();
         assert_eq!(tier.count_served_units(0), expected_count);
         tier.run_seconds(60);
         assert_eq!(tier.table, table);
     }
+}
+
+#[test]
+fn full_searchers_shed_within_seconds_and_no_faster_than_their_targets_load() {
+    let mut tier = Tier { busy_cores: vec![0.001; 200], working_set_bytes: 100_000_000, ..Tier::default() };
+    (tier.extra_cache_bytes, tier.has_slots) = (2_000_000_000, true);
+    tier.add_searchers(4);
+    tier.run_seconds(15);
+    tier.add_searchers(26);
+    tier.is_loading_stalled = true;
+    tier.run_seconds(5);
+    assert_eq!(tier.count_replicas(Loading), 4 * 4);
+    tier.is_loading_stalled = false;
+    tier.run_seconds(9);
+    assert!(tier.count_served_units(0) <= 18, "{}", tier.count_served_units(0));
 }
 
 #[test]
@@ -236,10 +251,10 @@ fn busy_slots_have_a_second_replica_only_while_the_caches_have_room() {
     tier.add_searchers(4);
     tier.run_seconds(60);
     assert_eq!(tier.count_replicas(Serving), 60);
-    tier.add_searchers(96);
+    tier.add_searchers(120);
     tier.run_seconds(120);
-    assert!(tier.count_replicas(Serving) > 100);
-    for number in (4..100).rev() {
+    assert_eq!(tier.count_replicas(Serving), 120);
+    for number in (4..124).rev() {
         tier.get_member(number).status = MemberStatus::Draining;
         tier.run_seconds(1);
     }
@@ -363,6 +378,30 @@ fn replicas_follow_the_zone_of_the_owner_and_further_ones_spread() {
     (tier.shard_owners[0], tier.busy_cores[1]) = (Some(NodeId(0)), 1.7);
     tier.run_seconds(30);
     assert_eq!([0, 1].map(|unit| tier.count_by_zone(unit, Serving)), [[1, 0, 0], [2, 2, 2]]);
+}
+
+#[test]
+fn large_unit_has_replicas_in_every_zone() {
+    let tier = Tier::start_in_zones(vec![0.21], 50_000_000);
+    assert_eq!([Serving, Standby].map(|state| tier.count_by_zone(0, state)), [[0, 2, 0], [1, 0, 1]]);
+}
+
+#[test]
+fn standbys_serve_the_large_units_of_a_lost_zone_and_leave_those_that_become_quiet() {
+    let mut tier = Tier::start_in_zones(vec![0.21; 3], 50_000_000);
+    let (key, table) = (tier.create_key(0), tier.table.clone());
+    tier.run_seconds(60);
+    assert_eq!(tier.table, table);
+    let standbys = table.units[&key].iter().filter(|replica| replica.state == Standby);
+    let standby_numbers = Vec::from_iter(standbys.map(|replica| replica.node.0));
+    tier.members.retain(|node, _| node.0 % 3 != 1);
+    tier.run_seconds(1);
+    assert_eq!(tier.list_serving_nodes(0), standby_numbers[..1]);
+    tier.run_seconds(10);
+    assert_eq!(tier.list_serving_nodes(0), standby_numbers);
+    tier.busy_cores.fill(0.001);
+    tier.run_seconds(600);
+    assert!(tier.table.units.values().all(|replicas| replicas.len() <= 2), "{:?}", tier.table);
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Chooses the zones of replicas. See `journal/zones.md`.
 //!
 //! Each zone with a serving replica receives a copy of the unit's fresh segments. So the first replicas are in the origin
-//! zone, where those are built. All further replicas spread over the zones.
+//! zone, where those are built. All further replicas spread over the zones. A large shard unit has a standby in each
+//! remaining zone, so it is warm wherever it must serve after the loss of a zone.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,13 +11,18 @@ use dunlin_core::{NodeId, ShardId};
 
 use super::Unit;
 use super::capacity::Capacity;
-use crate::ReplicaState::{Draining, Serving};
-use crate::{AssignmentTable, Member, ZoneId};
+use crate::ReplicaState::{Draining, Serving, Standby};
+use crate::{AssignmentTable, Member, Replica, ZoneId};
 
 /// One replica and the target of its hedges.
 pub(super) const MAX_ORIGIN_COUNT: usize = 2;
 /// A shard's small indexes are cold after it changes zones, so one shard in this many does in each plan.
 const SHARDS_PER_ZONE_CHANGE: usize = 32;
+/// A smaller shard unit reloads within the failover of its owner.
+const MIN_LARGE_UNIT_BYTES_PER_CORE: f32 = 12e6;
+const MIN_LARGE_UNIT_RATE: f32 = 3.0;
+/// A large unit keeps its standbys down to this share of those limits.
+const RETAINED_STANDBY_FACTOR: f32 = 0.4;
 
 /// Returns the new `AssignmentTable::shard_zones`. A shard leaves a zone without searchers even if not `may_rebalance`.
 pub(super) fn list_shard_zones(
@@ -78,13 +84,58 @@ pub(super) fn move_replica_to_origin(unit: &mut Unit<'_>, capacity: &Capacity) -
     };
     let demand = unit.history.compute_demand(serving_count);
     let max_pressure = capacity.compute_max_target_pressure(source, demand);
-    let target = (unit.find_standby())
-        .filter(|node| is_in_origin(*node) && capacity.compute_pressure(*node, demand) <= max_pressure)
+    let target = (unit.list_standbys())
+        .find(|node| is_in_origin(*node) && capacity.compute_pressure(*node, demand) <= max_pressure)
         .or_else(|| {
             capacity.choose_searcher(&unit.replicas, (demand, Some(max_pressure)), Some(origin), is_in_origin)
         });
     let Some(target) = target else { return false };
     unit.set_state(source, Draining);
     unit.start_loading(target);
+    true
+}
+
+fn is_large_unit(unit: &Unit<'_>, limit_factor: f32, capacity: &Capacity) -> bool {
+    unit.key.is_shard_unit()
+        && capacity.zones.len() > 1
+        && unit.history.sustained_rate >= limit_factor * MIN_LARGE_UNIT_RATE
+        && unit.history.load.searched_bytes as f32
+            >= limit_factor * MIN_LARGE_UNIT_BYTES_PER_CORE * capacity.get_mean_core_count()
+}
+
+/// The replicas that remain standbys because their zones have no active one. `capacity` excludes this unit.
+pub(super) fn list_zone_standbys(unit: &Unit<'_>, capacity: &Capacity) -> Vec<NodeId> {
+    if !is_large_unit(unit, RETAINED_STANDBY_FACTOR, capacity) {
+        return Vec::new();
+    }
+    let demand = unit.history.compute_demand(1);
+    let find_standby = |zone: &ZoneId| {
+        let is_in_zone = |node: &NodeId| capacity.get_zone(*node) == Some(*zone);
+        let mut nodes = unit.replicas.iter().map(|replica| replica.node);
+        let node = nodes.find(|node| is_in_zone(node) && !capacity.is_full(*node, demand));
+        node.filter(|_| !unit.list_active_nodes().any(|node| is_in_zone(&node)))
+    };
+    capacity.zones.iter().filter_map(find_standby).collect()
+}
+
+/// Adds a standby in one zone that has no replica of a large unit, if a searcher there has room. Returns whether it did.
+/// `capacity` excludes this unit.
+pub(super) fn add_zone_standby(unit: &mut Unit<'_>, capacity: &Capacity) -> bool {
+    if !is_large_unit(unit, 1.0, capacity) || unit.is_in_transition() {
+        return false;
+    }
+    let demand = unit.history.compute_demand(1);
+    let choose_standby = |zone: &ZoneId| {
+        let is_in_zone = |node| capacity.get_zone(node) == Some(*zone);
+        if unit.replicas.iter().any(|replica| is_in_zone(replica.node)) {
+            return None;
+        }
+        let limited_demand = (demand.compute_standby_demand(), None);
+        capacity.choose_searcher(&unit.replicas, limited_demand, Some(*zone), |node| {
+            is_in_zone(node) && capacity.has_spare_memory(node, demand)
+        })
+    };
+    let Some(node) = capacity.zones.iter().find_map(choose_standby) else { return false };
+    unit.replicas.push(Replica { node, state: Standby });
     true
 }
