@@ -87,7 +87,8 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
         node.wait_for_shard(request.shard).await?.get_documents(&request.documents, request.options).await
     });
     register_handler(node, server, |node, request: RefreshRequest| async move {
-        node.wait_for_shard(request.shard).await?.reveal_acknowledged_writes(node.get_time()).await
+        let tenant = dunlin_core::get_request_identity().map_or(0, |identity| identity.tenant);
+        node.wait_for_shard(request.shard).await?.reveal_acknowledged_writes(tenant, node.get_time()).await
     });
     register_handler(node, server, |node, request: ExpungeDeletesRequest| async move {
         node.wait_for_shard(request.shard).await?.expunge_deletes(&request.indexes).await

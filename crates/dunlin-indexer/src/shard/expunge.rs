@@ -63,7 +63,11 @@ impl Shard {
     /// Returns once no committed segment of `indexes` has a row whose deletion was acknowledged before the call.
     pub(crate) async fn expunge_deletes(self: &Arc<Self>, indexes: &[IndexUuid]) -> Result<()> {
         let history = self.wait_for_history().await?;
-        self.reveal_acknowledged_writes(self.node.get_time()).await?;
+        self.reveal_acknowledged_writes(
+            self.find_index_tenant(indexes.first().copied()),
+            self.node.get_time(),
+        )
+        .await?;
         for &uuid in indexes {
             let has_buffered_deletes = self
                 .state

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use dunlin_cluster::Address;
 use dunlin_core::limits::{CLOCK_DRIFT_FACTOR, OWNERSHIP_LEASE};
-use dunlin_core::{MonotonicTime, NodeId, Result, SequenceNumber};
+use dunlin_core::{IndexUuid, MonotonicTime, NodeId, Result, SequenceNumber};
 use dunlin_protocol::{InvalidateLeaseRequest, ReadLeaseRequest, ReadLeaseResponse};
 use futures::future::join_all;
 
@@ -34,6 +34,8 @@ const PENALTY_DURATION: Duration = Duration::from_secs(10);
 /// This many forced advances within `FORCED_ADVANCE_WINDOW` cost more in invalidations than leases save.
 const MAX_FORCED_ADVANCE_COUNT: usize = 5;
 const FORCED_ADVANCE_WINDOW: Duration = Duration::from_secs(2);
+/// What one tenant may force within that window while another's index is leased.
+const MAX_TENANT_ADVANCE_COUNT: usize = 3;
 /// The `renewal_delay` of a searcher that gets no leases at present.
 const REFUSAL_DELAY: Duration = Duration::from_secs(2);
 
@@ -62,6 +64,8 @@ pub(super) struct ReadLeases {
     /// Oldest first.
     forced_advance_times: [Option<MonotonicTime>; MAX_FORCED_ADVANCE_COUNT],
     suspension_end: MonotonicTime,
+    /// The tenant and the time of each admitted request for an advance within `FORCED_ADVANCE_WINDOW`.
+    advance_requests: Vec<(u64, MonotonicTime)>,
 }
 
 impl ReadLeases {
@@ -90,6 +94,14 @@ impl ReadLeases {
         if self.forced_advance_times[0].is_some_and(|time| now - time < FORCED_ADVANCE_WINDOW) {
             self.suspension_end = now + PENALTY_DURATION;
         }
+    }
+
+    fn admit_advance_request(&mut self, tenant: u64, now: MonotonicTime) -> bool {
+        self.advance_requests.retain(|(_, time)| now - *time < FORCED_ADVANCE_WINDOW);
+        let request_count = self.advance_requests.iter().filter(|request| request.0 == tenant).count();
+        let is_admitted = request_count < MAX_TENANT_ADVANCE_COUNT;
+        self.advance_requests.extend(is_admitted.then_some((tenant, now)));
+        is_admitted
     }
 
     pub(super) fn schedule_advance(&mut self, build_time: MonotonicTime, now: MonotonicTime) {
@@ -209,6 +221,30 @@ impl Shard {
             leases.event_number != event_number || !leases.has_holders(self.node.get_time())
         };
         let _ = self.wait_until(has_renewed).await;
+    }
+
+    /// [`Self::wait_until_visible`] for a request of `tenant`. One that could suspend the leases on another tenant's
+    /// index waits for the next advance instead of forcing it.
+    pub(super) async fn wait_for_tenant_advance(&self, tenant: u64, sequence: SequenceNumber) -> Result<()> {
+        let (now, is_visible) = (self.node.get_time(), || self.views.lock().sequence >= sequence);
+        let is_limited = !is_visible() && !self.read_leases.lock().admit_advance_request(tenant, now);
+        if is_limited && self.is_other_tenant_leased(tenant, now) {
+            self.wait_until(|| is_visible() || !self.is_serving()).await?;
+        }
+        self.wait_until_visible(sequence).await
+    }
+
+    fn is_other_tenant_leased(&self, tenant: u64, now: MonotonicTime) -> bool {
+        let (state, views) = (self.state.lock(), self.views.lock());
+        views.searched_indexes.iter().any(|uuid| {
+            views.lists.get(uuid).is_some_and(|list| list.is_leased(now))
+                && state.indexes.get(uuid).is_some_and(|index| index.tenant != tenant)
+        })
+    }
+
+    /// The tenant that has last written `index`.
+    pub(super) fn find_index_tenant(&self, index: Option<IndexUuid>) -> u64 {
+        index.and_then(|uuid| Some(self.state.lock().indexes.get(&uuid)?.tenant)).unwrap_or_default()
     }
 
     /// [`Self::wait_until_visible`] for a commit, which invalidates no lease unless a request waits for it.

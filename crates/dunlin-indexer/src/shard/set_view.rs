@@ -103,7 +103,8 @@ impl Shard {
             self.confirm_lease_at(arrival_time).await?;
             if !self.is_visible(&self.views.lock(), request.requirement, check.minimum_sequence, arrival_time)
             {
-                self.reveal_sequence(check.minimum_sequence, arrival_time).await?;
+                self.reveal_sequence(check.indexes.first().copied(), check.minimum_sequence, arrival_time)
+                    .await?;
             }
             let view = self.prepare_set_view(request, check).await?;
             // As in `refresh_view`.

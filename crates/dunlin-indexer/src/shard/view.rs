@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dunlin_core::limits::{ACKNOWLEDGEMENT_LEASE, OWNERSHIP_LEASE};
-use dunlin_core::{HashMap, MonotonicTime, Result, SequenceNumber, format_error};
+use dunlin_core::{HashMap, IndexUuid, MonotonicTime, Result, SequenceNumber, format_error};
 use dunlin_protocol::{
     IndexViewRequest, ObjectId, SegmentEntry, SegmentListUpdate, SegmentLocation, ShardView,
     ShardViewRequest, ViewRequirement, ViewVersion,
@@ -74,23 +74,28 @@ impl Shard {
             && views.sequence >= minimum_sequence
     }
 
-    /// As [`Self::reveal_acknowledged_writes`], for a session that has seen `minimum_sequence`.
+    /// As [`Self::reveal_acknowledged_writes`], for a search of `index` in a session that has seen `minimum_sequence`.
     pub(super) async fn reveal_sequence(
         &self,
+        index: Option<IndexUuid>,
         minimum_sequence: SequenceNumber,
         arrival_time: MonotonicTime,
     ) -> Result<()> {
         if minimum_sequence > self.get_durable_sequence() {
             return Err(self.explain_token(minimum_sequence).await);
         }
-        self.reveal_acknowledged_writes(arrival_time).await
+        self.reveal_acknowledged_writes(self.find_index_tenant(index), arrival_time).await
     }
 
     /// Reveals at least the writes that were acknowledged before `arrival_time`.
-    pub(crate) async fn reveal_acknowledged_writes(&self, arrival_time: MonotonicTime) -> Result<()> {
+    pub(crate) async fn reveal_acknowledged_writes(
+        &self,
+        tenant: u64,
+        arrival_time: MonotonicTime,
+    ) -> Result<()> {
         // Only a probe within `ACKNOWLEDGEMENT_LEASE` shows that no successor has acknowledged a write.
         self.confirm_lease_at(arrival_time + (OWNERSHIP_LEASE - ACKNOWLEDGEMENT_LEASE)).await?;
-        self.wait_until_visible(self.get_durable_sequence()).await
+        self.wait_for_tenant_advance(tenant, self.get_durable_sequence()).await
     }
 
     async fn get_newest_view(
@@ -98,7 +103,8 @@ impl Shard {
         request: &ShardViewRequest,
         arrival_time: MonotonicTime,
     ) -> Result<ShardView> {
-        self.reveal_sequence(request.minimum_sequence, arrival_time).await?;
+        let index = request.indexes.first().map(|request| request.index);
+        self.reveal_sequence(index, request.minimum_sequence, arrival_time).await?;
         match request.requirement {
             ViewRequirement::Committed => self.get_committed_view(&request.indexes, arrival_time).await,
             _ => self.refresh_view(&request.indexes, arrival_time).await,

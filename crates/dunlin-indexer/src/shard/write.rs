@@ -165,12 +165,12 @@ impl Shard {
             Err(error) => return Err(error),
         };
         let hot_indexes = self.list_hot_indexes(&batch);
-        let must_be_visible = batch.wait_until_visible;
+        let (must_be_visible, tenant) = (batch.wait_until_visible, batch.tenant.unwrap_or_default());
         drop((batch, permit));
         self.confirm_record(position, deadline).await?;
         self.wait_for_time(self.acknowledgement_time).await;
         if must_be_visible {
-            self.reveal_record(later_outcomes.last().unwrap_or(&outcome).last_sequence).await;
+            self.reveal_record(Some(tenant), later_outcomes.last().unwrap_or(&outcome).last_sequence).await;
         }
         let outcome = BatchOutcome { hot_indexes, ..Arc::unwrap_or_clone(outcome) };
         Ok(BatchResponse::Applied(outcome, headroom, later_outcomes))
@@ -510,10 +510,14 @@ impl Shard {
     }
 
     /// Returns once every later view includes the durable `sequence`.
-    async fn reveal_record(&self, sequence: SequenceNumber) {
+    async fn reveal_record(&self, tenant: Option<u64>, sequence: SequenceNumber) {
         self.wait_for_time(self.serving_time).await;
         // If the ownership ends first, later views come from a successor, whose first view includes the record.
-        if self.wait_until_visible(sequence).await.is_err() {
+        let result = match tenant {
+            Some(tenant) => self.wait_for_tenant_advance(tenant, sequence).await,
+            None => self.wait_until_visible(sequence).await,
+        };
+        if result.is_err() {
             self.end_read_leases(SequenceNumber(u64::MAX)).await;
         }
     }
@@ -568,7 +572,7 @@ impl Shard {
         };
         let sequence = self.write_metadata(fill_record).await?;
         self.compare_retentions(&request.changes);
-        self.reveal_record(sequence).await;
+        self.reveal_record(None, sequence).await;
         Ok(())
     }
 

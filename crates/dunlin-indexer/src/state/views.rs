@@ -90,12 +90,15 @@ impl SegmentList {
         self.searches.is_some()
     }
 
+    pub(crate) fn is_leased(&self, now: MonotonicTime) -> bool {
+        let lease_time = self.searches.as_ref().and_then(|searches| searches.lease_time);
+        lease_time.is_some_and(|time| now - time <= LEASED_PERIOD)
+    }
+
     pub(crate) fn is_busy(&self, now: MonotonicTime) -> bool {
-        self.searches.as_ref().is_some_and(|searches| {
-            searches.lease_time.is_some_and(|time| now - time <= LEASED_PERIOD)
-                || searches.check_interval <= BUSY_CHECK_INTERVAL
-                    && self.was_searched(2, BUSY_CHECK_INTERVAL * 8, now)
-        })
+        self.is_leased(now)
+            || self.searches.as_ref().is_some_and(|searches| searches.check_interval <= BUSY_CHECK_INTERVAL)
+                && self.was_searched(2, BUSY_CHECK_INTERVAL * 8, now)
     }
 
     fn find_entry(&self, key: EntryKey) -> Result<usize, usize> {

@@ -70,3 +70,30 @@ async fn scheduled_advance_needs_no_confirmation() {
     }
     assert_eq!(cluster.get_node(0).get_metric("lease_invalidations_total"), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn forced_advances_suspend_only_the_leases_of_their_own_tenant() {
+    for (cause, tenant) in ["wait_for", "token"].into_iter().flat_map(|cause| [(cause, 1), (cause, 2)]) {
+        let cluster = Cluster::start(0, 3, IndexerConfig::default()).await;
+        let (leased_index, index) = (create_index(1, 1), create_index(2, 1));
+        cluster.get_node(2).server.register_handler(|_: InvalidateLeaseRequest| async { Ok(()) });
+        let batch = cluster.create_batch(&leased_index, &create_lines(0..1));
+        cluster.send_batch(&WriteBatch { tenant: Some(1), ..batch }).await;
+        let view = create_view_request(&leased_index, ViewRequirement::Recent);
+        let request = ReadLeaseRequest { holder: NodeId(3), view, known_event_number: None };
+        let mut refusal_count = 0;
+        for number in 0..30 {
+            let response = cluster.call_node(0, &request).await.unwrap();
+            refusal_count += u32::from(response.renewal_delay.as_secs() >= 2);
+            let (start_time, batch) =
+                (cluster.get_time(), cluster.create_batch(&index, &create_lines(number..number + 1)));
+            let batch = WriteBatch { tenant: Some(tenant), wait_until_visible: cause == "wait_for", ..batch };
+            let minimum_sequence = cluster.send_batch(&batch).await.remove(0).unwrap().sequence;
+            let view =
+                ShardViewRequest { minimum_sequence, ..create_view_request(&index, ViewRequirement::Recent) };
+            assert_eq!(cluster.get_view(&view).await.sequence, minimum_sequence);
+            assert!((cluster.get_time() - start_time).as_millis() < 1_500);
+        }
+        assert_eq!(refusal_count > 0, tenant == 1, "{cause} of tenant {tenant}: {refusal_count} refusals");
+    }
+}

@@ -29,7 +29,7 @@ pub struct TestNode {
     pub environment: Environment,
     pub member: Arc<Member>,
     pub membership: Membership,
-    server: RpcServer,
+    pub server: RpcServer,
     has_frozen_state: AtomicBool,
 }
 
