@@ -42,4 +42,7 @@ Removing each of the four `stale-*` safety rules is caught: the permission by se
 
 ## Limits
 
-- A search of 64 indexes or more has no cached fallback, since a cached set can lack buffered rows. It omits a silent owner's shards.
+- Without its owner, a shard's indexes can differ in age: each cached view is from that index's last search on that node, and nothing else has the later state. Making them equal means omitting
+  the older ones, which hides the data that the search opted in to see. Each has its own `age_ms`.
+- A wildcard that allows only partial results gets 503 in an outage. Its names need the catalog, and an old alias could return another index's lines without a label.
+- A cached set is dropped after 10 minutes without a search.

@@ -5,8 +5,6 @@ answer GET, status and DELETE with 404, although the result still exists and the
 Control: a pause of 0.5 s. A 503 during the pause is accepted, since a client retries it.
 """
 
-# Expected failure: depends on timing
-
 # Duration: 15 s
 
 import signal
@@ -52,6 +50,12 @@ def check_behaviour(is_control: bool) -> tuple[bool, str]:
             f"the control failed: {control}"
         )
         actual = list_statuses(cluster, 0 if is_control else 2.6)
+        holder, other = cluster.list_running_nodes("searcher")
+        submission = send_with_retries(holder.port, "POST", "/logs/_async_search?keep_on_completion=true", {})
+        holder.stop_process()
+        path = f"/_async_search/{submission.body['id']}"
+        is_lost = wait_until(lambda: send_request(other.port, "GET", path).status == 404, 20)
+        assert is_lost, "the search of a killed holder did not get 404 within 20 s"
     is_correct = all(actual[name] in (200, 503) for name in ("GET", "status", "DELETE"))
     return is_correct, f"control: {control}; expected 200 or 503 while the holder is paused; actual: {actual}"
 

@@ -4,8 +4,6 @@ Trigger: `_async_search` with the header `X-Dunlin-Allow-Stale: true` during a s
 Control: the same request without the header, and ES|QL with it, get 503.
 """
 
-# Expected failure: always
-
 # Duration: 20 s
 
 import time

@@ -4,8 +4,6 @@ Trigger: the search has `routing`, which selects nothing on an index with one sh
 Control: the same search without `routing` gets its hit, and with `routing` before the outage.
 """
 
-# Expected failure: always
-
 # Duration: 20 s
 
 import time

@@ -12,7 +12,7 @@ use crate::security::{Privileges, keys};
 use crate::status::{cat, cluster, handshakes, metrics, statistics, usage};
 use crate::transport::request::SEARCH_DSL_PARAMETERS as DSL;
 use crate::transport::routes::Endpoint;
-use crate::transport::stale_results::STALE_PARAMETER;
+use crate::transport::stale_results::{STALE_OPT_IN, STALE_PARAMETER};
 use crate::web_page;
 use crate::write::{bulk, delete_by_query, document, hec, loki, otlp, write_index};
 
@@ -27,7 +27,7 @@ const BODY: bool = true;
 const NO_BODY: bool = false;
 
 const RESOLVE: &[&str] = &["ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled"];
-const SEARCH: &[&str] = &["allow_partial_search_results", STALE_PARAMETER, "wait_for_writes", "routing"];
+const SEARCH: &[&str] = &["allow_partial_search_results", "wait_for_writes", "routing"];
 const QUERYING: &[&str] =
     &["format", "delimiter", "header", "drop_null_columns", "allow_partial_results", "wait_for_writes"];
 const SOURCE: &[&str] = &["_source", "_source_includes", "_source_excludes"];
@@ -91,11 +91,11 @@ macro_rules! define_endpoints {
 }
 
 pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
-    GET|POST "/{index}?/_search", READ, BODY, [DSL, SEARCH, RESOLVE, &["scroll"]] => search::serve_search;
+    GET|POST "/{index}?/_search", READ, BODY, [DSL, SEARCH, STALE_OPT_IN, RESOLVE, &["scroll"]] => search::serve_search;
     POST|PUT "/{index}?/_bulk", CREATE_DOC, BODY, [WRITING, SOURCE, PINNING] => bulk::serve_bulk;
-    GET|POST "/{index}?/_msearch", READ, BODY, [DSL, SEARCH, RESOLVE, &["max_concurrent_searches"]] => search::serve_multi_search;
+    GET|POST "/{index}?/_msearch", READ, BODY, [DSL, SEARCH, STALE_OPT_IN, RESOLVE, &["max_concurrent_searches"]] => search::serve_multi_search;
     POST "/_query", READ, BODY, [QUERYING] => esql::serve_query;
-    GET|POST "/{index}?/_count", READ, BODY, [DSL, SEARCH, RESOLVE] => search::serve_count;
+    GET|POST "/{index}?/_count", READ, BODY, [DSL, SEARCH, STALE_OPT_IN, RESOLVE] => search::serve_count;
     POST "/_otlp?/v1/logs", CREATE_DOC, BODY, [CONVERTING] => otlp::serve_logs;
     POST "/otlp/v1/logs", CREATE_DOC, BODY, [CONVERTING] => otlp::serve_logs;
     POST "/opentelemetry.proto.collector.logs.v1.LogsService/Export", CREATE_DOC, BODY, [] => otlp::serve_grpc_export;
@@ -124,7 +124,7 @@ pub(crate) static ENDPOINTS: &[Endpoint] = define_endpoints! {
     GET|POST "/{index}?/_mget", READ, BODY, [GETTING, SOURCE] => get::serve_multi_get;
     GET|POST "/{index}?/_surrounding_lines", READ, BODY, [RESOLVE, &["wait_for_writes"]] => surrounding::serve_surrounding_lines;
 
-    POST "/{index}?/_async_search", READ, BODY, [DSL, SEARCH, RESOLVE, POLLING, &["keep_on_completion"]] => async_search::serve_submission;
+    POST "/{index}?/_async_search", READ, BODY, [DSL, SEARCH, RESOLVE, POLLING, &["keep_on_completion", STALE_PARAMETER]] => async_search::serve_submission;
     GET "/_async_search/status/{name}", READ, NO_BODY, [&["keep_alive"]] => async_search::serve_status;
     GET "/_async_search/{name}", READ, NO_BODY, [POLLING, &["typed_keys"]] => async_search::serve_result;
     DELETE "/_async_search/{name}", READ, NO_BODY, [] => async_search::serve_deletion;

@@ -11,7 +11,7 @@ mod records;
 mod service;
 mod types;
 
-pub use client::{CatalogClient, STALE_READ_INTERVAL};
+pub use client::{CachedAnswer, CatalogClient, STALE_READ_INTERVAL};
 pub use lifecycle::{parse_policy_retention, round_up_to_seconds, validate_lifecycle_policy};
 pub use messages::{ListShardsRequest, RedeliveryRequest};
 pub use names::{matches_name_patterns, repair_index_name, validate_alias_name, validate_index_name};

@@ -24,6 +24,8 @@ pub struct SessionToken {
     sequences: BTreeMap<ShardId, SequenceNumber>,
     /// Higher sequence numbers at which only one index was read, from a stale view. The key has 16 bits of its UUID.
     index_sequences: BTreeMap<(ShardId, u16), SequenceNumber>,
+    /// What a view from the shard's owner must include, but not a cached one. The text of the token omits them.
+    owner_sequences: BTreeMap<ShardId, SequenceNumber>,
 }
 
 impl SessionToken {
@@ -34,6 +36,7 @@ impl SessionToken {
     /// The sequence number that a confirmed view of `shard` must include; 0 if the session has not used the shard.
     pub fn get_sequence(&self, shard: ShardId) -> SequenceNumber {
         let sequences = self.list_index_sequences(shard).map(|(_, sequence)| sequence);
+        let sequences = sequences.chain(self.owner_sequences.get(&shard).copied());
         sequences.fold(self.get_common_sequence(shard), SequenceNumber::max)
     }
 
@@ -82,6 +85,21 @@ impl SessionToken {
         lowest.inspect(|&(shard, sequence)| self.advance_shard(shard, sequence)).is_some()
     }
 
+    /// A token that demands as much of the views of owners, and nothing of cached ones.
+    pub fn restrict_to_owners(&self) -> Self {
+        let shards = self.sequences.keys().chain(self.owner_sequences.keys());
+        let shards = shards.chain(self.index_sequences.keys().map(|key| &key.0));
+        let owner_sequences = shards.map(|shard| (*shard, self.get_sequence(*shard))).collect();
+        Self { owner_sequences, ..Self::default() }
+    }
+
+    fn advance_owner_sequence(&mut self, shard: ShardId, sequence: SequenceNumber) {
+        if sequence > self.get_common_sequence(shard) {
+            let entry = self.owner_sequences.entry(shard).or_default();
+            *entry = sequence.max(*entry);
+        }
+    }
+
     pub fn select_shard(&self, shard: ShardId) -> Self {
         let mut token = Self::default();
         token.merge_shard(self, shard);
@@ -94,6 +112,7 @@ impl SessionToken {
         for (index_key, sequence) in other.list_index_sequences(shard) {
             self.advance_index_key((shard, index_key), sequence);
         }
+        self.advance_owner_sequence(shard, other.owner_sequences.get(&shard).copied().unwrap_or_default());
     }
 
     pub fn merge_token(&mut self, other: &Self) {
@@ -102,6 +121,9 @@ impl SessionToken {
         }
         for (&key, &sequence) in &other.index_sequences {
             self.advance_index_key(key, sequence);
+        }
+        for (&shard, &sequence) in &other.owner_sequences {
+            self.advance_owner_sequence(shard, sequence);
         }
     }
 

@@ -145,6 +145,8 @@ pub struct ShardSetView {
     pub sequence: SequenceNumber,
     /// Those that differ from `known_versions`, each with its position in the request.
     pub changes: Vec<(u32, IndexView)>,
+    /// Whether the view lacks buffered rows, none of which satisfies the request's condition.
+    pub omits_rows: bool,
     /// See `ShardView::stale_age`.
     pub stale_age: Option<std::time::Duration>,
 }

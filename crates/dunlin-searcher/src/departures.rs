@@ -21,6 +21,8 @@ struct Departures {
     /// The last state that was compared.
     known_state: Option<Arc<ClusterState>>,
     absent_searchers: BTreeMap<NodeId, (Arc<Member>, MonotonicTime)>,
+    /// Of the nodes of any role that have left without draining within `ABSENCE_TIMEOUT`.
+    departure_times: BTreeMap<NodeId, MonotonicTime>,
     /// The points in time that this node has reported as lost or closed.
     lost_numbers: BTreeSet<u64>,
 }
@@ -43,9 +45,13 @@ impl Departures {
             return;
         }
         let previous_state = std::mem::replace(known_state, state.clone());
-        for member in previous_state.list_members(Role::Searcher) {
+        self.departure_times.retain(|_, time| now - *time < ABSENCE_TIMEOUT);
+        for member in previous_state.members.values() {
             if member.status != MemberStatus::Draining && state.get_member(member.id).is_none() {
-                self.absent_searchers.insert(member.id, (member.clone(), now));
+                self.departure_times.insert(member.id, now);
+                if member.role == Role::Searcher {
+                    self.absent_searchers.insert(member.id, (member.clone(), now));
+                }
             }
         }
         let addresses: BTreeSet<_> =
@@ -119,6 +125,18 @@ impl DepartureTracker {
             departures.record_loss(number);
         }
         is_lost
+    }
+}
+
+impl crate::SearchClient {
+    /// Whether `node`, which is no member, may have been absent for less than `ABSENCE_TIMEOUT`.
+    pub fn may_rejoin(&self, node: NodeId) -> bool {
+        let (now, departures) =
+            (self.peers.environment.get_monotonic_time(), &mut *self.departures.departures.lock());
+        departures.update_members(&self.peers);
+        let departure_time = departures.departure_times.get(&node).copied().unwrap_or_default();
+        let contact_time = self.peers.membership.get_contact_start_time();
+        contact_time.is_none_or(|time| now - time.max(departure_time) < ABSENCE_TIMEOUT)
     }
 }
 

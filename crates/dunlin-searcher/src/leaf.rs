@@ -114,6 +114,8 @@ struct Progress<'a> {
     response: LeafResponse,
     /// The time and the estimated cost of the segments that were executed.
     cost: (Duration, u64),
+    /// While tasks run that may fail or time out: those whose rows may be counted before their hits are collected.
+    counted_tasks: Vec<usize>,
 }
 
 /// One pass of one search over segments, on a root or a leaf.
@@ -274,7 +276,12 @@ impl<'a> Execution<'a> {
         let results =
             node.results.as_ref().filter(|_| may_use_caches && (is_likely_repeated || is_repeated()));
         let memory = ticket.limits.memory.create_part();
-        let progress = Mutex::new(Progress { memory, response: LeafResponse::default(), cost: PRIOR_COST });
+        let progress = Mutex::new(Progress {
+            memory,
+            response: LeafResponse::default(),
+            cost: PRIOR_COST,
+            counted_tasks: Vec::new(),
+        });
 
         Ok(Self {
             node,
@@ -414,6 +421,14 @@ impl<'a> Execution<'a> {
             .ok()
     }
 
+    /// Whether the result counts rows that may belong to its hits, but whose task has failed or has not finished.
+    pub(crate) fn has_uncollected_hits(&self) -> bool {
+        let counted_tasks = std::mem::take(&mut self.progress.lock().counted_tasks);
+        let may_have_hits =
+            |index: &usize| self.select_hit_mode(&self.tasks[*index]) == Some(HitMode::Collect);
+        counted_tasks.iter().any(may_have_hits) || self.progress.lock().response.counts_failed_task
+    }
+
     /// By index into `tasks`.
     pub(crate) fn take_failures(&self) -> Vec<(u32, Error)> {
         std::mem::take(&mut self.progress.lock().response.failures)
@@ -446,7 +461,8 @@ impl<'a> Execution<'a> {
         task_indexes: &[usize],
         response: Result<LeafResponse>,
     ) -> Result<Option<PartialResult>> {
-        let LeafResponse { result, failures, cpu_time, read_counts, .. } = match response {
+        let LeafResponse { result, failures, cpu_time, read_counts, counts_failed_task, .. } = match response
+        {
             Ok(response) => response,
             Err(error) => {
                 task_indexes
@@ -456,6 +472,7 @@ impl<'a> Execution<'a> {
             }
         };
         *self.ticket.limits.read_counts.lock() += read_counts;
+        self.progress.lock().response.counts_failed_task |= counts_failed_task;
         let is_complete = failures.is_empty();
         for (position, error) in failures {
             self.record_failure(*task_indexes.get(position as usize).unwrap_or(&task_indexes[0]), error)?;
@@ -482,8 +499,16 @@ impl<'a> Execution<'a> {
         let node = self.node;
         let wall_time = node.environment.get_wall_time();
         let mut member_matches = HashMap::default();
-        let remaining = self.search_runs(task_indexes, &mut member_matches, slot).await?;
-        let remaining = self.search_combined_segments(remaining, slot).await?;
+        let may_lose_hits = self.allows_failures && self.request.get_hit_limit() > 0;
+        let remaining = if self.request.counts_each_segment {
+            task_indexes.iter().map(|task_index| (*task_index, RunRole::None)).collect()
+        } else {
+            self.progress.lock().counted_tasks.extend(task_indexes.iter().filter(|_| may_lose_hits));
+            let remaining = self.search_runs(task_indexes, &mut member_matches, slot).await?;
+            self.search_combined_segments(remaining, slot).await?
+        };
+        let counted_tasks = remaining.iter().filter(|task| may_lose_hits && task.1.is_counted());
+        self.progress.lock().counted_tasks = counted_tasks.map(|task| task.0).collect();
         let mut jobs = Vec::with_capacity(remaining.len());
         for (task_index, run_role) in remaining {
             let task = &self.tasks[task_index];
@@ -508,7 +533,11 @@ impl<'a> Execution<'a> {
             }
             jobs.push(job);
         }
-        node.run_jobs(self, jobs, slot).await
+        node.run_jobs(self, jobs, slot).await?;
+        let Progress { response, counted_tasks, .. } = &mut *self.progress.lock();
+        let failed_tasks: HashSet<_> = response.failures.iter().map(|failure| failure.0 as usize).collect();
+        response.counts_failed_task |= counted_tasks.drain(..).any(|index| failed_tasks.contains(&index));
+        Ok(())
     }
 
     /// Returns `None` if `job` is done without being executed: it is ruled out, or its result was cached.

@@ -122,6 +122,8 @@ pub(crate) struct LeafResponse {
     pub cpu_time: Duration,
     pub read_counts: ReadCounts,
     pub times: LeafTimes,
+    /// Whether `result` counts the rows of a task in `failures`.
+    pub counts_failed_task: bool,
 }
 
 declare_rpc!(303, LeafRequest => Reply<LeafResponse>, policy = Refusable);

@@ -65,6 +65,8 @@ pub(crate) struct SearcherNode {
     pub timeout_limits: BoundedCache<(u64, u64, u32), Arc<TimeoutLimit>>,
     /// By shard and a hash of a set's indexes on it.
     pub set_first_values: BoundedCache<(ShardId, u64), Arc<SetFirstValues>>,
+    /// By the same key, the partition that has last searched the shard, if that depends on its owner.
+    pub set_units: BoundedCache<(ShardId, u64), dunlin_cluster::UnitKey>,
     /// Its one permit is held while this node has key filters built.
     pub filter_builds: Arc<Semaphore>,
     /// Bounds the concurrent builds of the indexes of runs.

@@ -82,6 +82,8 @@ struct Outcome {
     /// By index and shard.
     failures: BTreeMap<(u32, ShardId), Error>,
     timed_out: bool,
+    /// See `Execution::has_uncollected_hits`.
+    has_uncollected_hits: bool,
     leaf_count: u32,
 }
 
@@ -96,6 +98,8 @@ struct Attempt {
     fetched_segments: Vec<SegmentId>,
     fetch_deadline: MonotonicTime,
     timed_out: bool,
+    /// See `SearchRequest::counts_each_segment`.
+    counts_each_segment: bool,
 }
 
 /// Names the cause of a search that cannot be complete.
@@ -108,6 +112,25 @@ fn create_incomplete_error(error: Error) -> Error {
 fn create_view_error(index: &IndexMetadata, shard: ShardId, error: &Error) -> Error {
     let kind = if error.kind == ErrorKind::SegmentUnavailable { ErrorKind::Unavailable } else { error.kind };
     Error::new(kind, format!("shard {shard} of index [{}]: {error}", index.name))
+}
+
+/// The labels of a stale view. See `SnapshotPart::may_lack_rows`.
+fn list_stale_failures(
+    index: &IndexMetadata,
+    shard: ShardId,
+    age: Duration,
+    may_lack_rows: bool,
+) -> impl Iterator<Item = ShardFailure> {
+    let omission = may_lack_rows.then(|| ShardFailure {
+        index_name: index.name.clone(),
+        shard,
+        error: format_error!(
+            Unavailable,
+            "the cached view may lack rows that only the owner of shard {shard} has"
+        ),
+        stale_age: None,
+    });
+    omission.into_iter().chain([ShardFailure::create_stale_view(&index.name, shard, age)])
 }
 
 /// It ignores the stored kinds and the other indexes. A wrong guess costs only time.
@@ -265,8 +288,7 @@ impl RootSearch<'_> {
                 searched => return searched,
             }
         }
-        let view_timeout =
-            VIEW_TIMEOUT.saturating_sub(environment.get_monotonic_time() - start_time).max(VIEW_TIMEOUT / 4);
+        let view_timeout = self.compute_outage_timeout(start_time);
         let mut view_start_time =
             if self.request.reads_all_times() { TimeRange::ALL } else { self.time_range }.start;
         loop {
@@ -302,7 +324,8 @@ impl RootSearch<'_> {
             let is_stale = snapshot.parts.iter().any(|part| part.stale_age.is_some());
             let may_restart = restart_count
                 < if is_stale { MAX_STALE_RESTART_COUNT } else { MAX_RESTART_COUNT }
-                && (restart_count <= COMMITTED_RESTART_COUNT || now - start_time < VIEW_TIMEOUT);
+                && (restart_count <= COMMITTED_RESTART_COUNT || now - start_time < VIEW_TIMEOUT)
+                && self.may_restart_in_time(restart_count);
             match search.search_snapshot(&snapshot, &stored_kinds, may_restart).await {
                 Err(error) if error.kind == ErrorKind::SegmentUnavailable && may_restart => {
                     self.wait_for_restart(&mut restart_count).await?
@@ -310,6 +333,25 @@ impl RootSearch<'_> {
                 searched => return searched.map(Resolved::Current),
             }
         }
+    }
+
+    /// For a search that may have waited for an unavailable shard since `start_time`.
+    fn compute_outage_timeout(&self, start_time: MonotonicTime) -> Duration {
+        let elapsed = self.node.environment.get_monotonic_time() - start_time;
+        VIEW_TIMEOUT.saturating_sub(elapsed).max(VIEW_TIMEOUT / 4)
+    }
+
+    /// A partial search omits a segment rather than restart without the time for new views.
+    fn has_time_to_restart(&self, min_duration: Duration) -> bool {
+        let now = self.node.environment.get_monotonic_time();
+        !self.options.allow_partial_results
+            || self.deadline - now > min_duration.max(now - self.ticket.arrival_time)
+    }
+
+    /// Whether the attempt after `restart_count` restarts may cause another.
+    fn may_restart_in_time(&self, restart_count: u32) -> bool {
+        let needs_commit = restart_count + 1 >= COMMITTED_RESTART_COUNT;
+        self.has_time_to_restart(if needs_commit { VIEW_TIMEOUT } else { Duration::ZERO })
     }
 
     /// The shards that do answer need time too.
@@ -325,7 +367,7 @@ impl RootSearch<'_> {
         // The first restart needs no delay: the view was merely overtaken by a merge.
         if *restart_count > 0 {
             let delay = environment.apply_jitter(FIRST_RESTART_DELAY * (1 << *restart_count));
-            environment.sleep(delay.min(self.deadline - environment.get_monotonic_time())).await;
+            environment.sleep(delay.min((self.deadline - environment.get_monotonic_time()) / 4)).await;
         }
         *restart_count += 1;
         Ok(())
@@ -365,10 +407,10 @@ impl RootSearch<'_> {
                 response.failures.push(omission);
             }
         }
-        response.failures.extend(snapshot.parts.iter().filter_map(|part| {
-            let index_name = &self.indexes[part.index as usize].name;
-            Some(ShardFailure::create_stale_view(index_name, part.shard, part.stale_age?))
-        }));
+        for part in &snapshot.parts {
+            let (Some(age), index) = (part.stale_age, &self.indexes[part.index as usize]) else { continue };
+            response.failures.extend(list_stale_failures(index, part.shard, age, part.may_lack_rows));
+        }
         Ok((response, call_count))
     }
 
@@ -429,7 +471,7 @@ impl RootSearch<'_> {
         }
     }
 
-    /// Returns `None` if it has added segments to `attempt.excluded`.
+    /// Returns `None` if it has added segments to `attempt.excluded`, or has set `attempt.counts_each_segment`.
     async fn attempt_search(
         &self,
         snapshot: &Snapshot,
@@ -437,12 +479,15 @@ impl RootSearch<'_> {
         may_restart: bool,
         attempt: &mut Attempt,
     ) -> Result<Option<(SearchResponse, u32)>> {
+        let may_restart = may_restart && !attempt.timed_out;
         let needs_restart = |index: u32, shard: ShardId, error: &Error| {
             may_restart
+                && self.has_time_to_restart(Duration::ZERO)
                 && error.kind == ErrorKind::SegmentUnavailable
                 && !view_failures.contains_key(&(index, shard))
         };
-        let Attempt { excluded, failures, fetched_segments, fetch_deadline, timed_out } = attempt;
+        let Attempt { excluded, failures, fetched_segments, fetch_deadline, timed_out, counts_each_segment } =
+            attempt;
         let mut slot = InlineSlot::new(self.ticket);
         slot.acquire().await;
         let mut placement = self.node.create_placement(self.unit, self.indexes, self.time_range);
@@ -451,6 +496,9 @@ impl RootSearch<'_> {
             Outcome { failures: view_failures.clone(), timed_out: *timed_out, ..Outcome::default() };
         outcome.failures.extend(failures.clone());
         let mut request = self.request.clone();
+        if *counts_each_segment {
+            Arc::make_mut(&mut request).counts_each_segment = true;
+        }
         if self.needs_listing_pass() {
             let mut placement = self.node.create_placement(self.unit, self.indexes, TimeRange::ALL);
             placement.add_snapshot(snapshot, self.request, |id| excluded.contains(&id));
@@ -478,6 +526,10 @@ impl RootSearch<'_> {
         }
         let mut result =
             self.run_search_passes(&placement, &request, &mut slot, &mut outcome, &needs_restart).await?;
+        if outcome.has_uncollected_hits && !std::mem::replace(counts_each_segment, true) {
+            *timed_out = outcome.timed_out;
+            return Ok(None);
+        }
         result.hits.extend_from_slice(&self.options.known_hits);
         result.hits.retain(|hit| !excluded.contains(&hit.segment));
         fetched_segments.clear();
@@ -583,6 +635,7 @@ impl RootSearch<'_> {
                 return Err(format_error!(Unavailable, "it exceeded its timeout of {timeout:.0?}"));
             }
         }
+        outcome.has_uncollected_hits |= execution.has_uncollected_hits();
         for (task_index, error) in execution.take_failures() {
             let SegmentTask { index, entry, .. } = &placement.tasks[task_index as usize];
             if needs_restart(*index, entry.summary.id.shard, &error) {

@@ -275,6 +275,7 @@ impl Searcher {
             background_loads: Arc::new(tokio::sync::Semaphore::new(16)),
             fan_outs: create_cache(1 << 20, |_| 128),
             timeout_limits: create_cache(1 << 20, |_| 96),
+            set_units: create_cache(1 << 20, |_| 0),
             set_first_values: create_cache(config.view_cache_bytes, |values| values.estimate_memory_bytes()),
             filter_builds: Arc::new(tokio::sync::Semaphore::new(1)),
             run_builds: Arc::new(tokio::sync::Semaphore::new(environment.get_core_count().div_ceil(2))),

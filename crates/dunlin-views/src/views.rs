@@ -77,8 +77,13 @@ pub enum Resolved<T> {
     Stale(Vec<StaleIndex>),
 }
 
+/// The shard, the index and the position of the view's span in `VIEW_SPANS`. A view stays cached when its start time is
+/// outdated, until its owner gives the next one.
+type CacheKey = (ShardId, IndexUuid, usize);
+
 #[derive(Clone)]
 struct CachedView {
+    start_time: Timestamp,
     version: ViewVersion,
     /// A sequence number of the shard at which `segments` were current.
     sequence: SequenceNumber,
@@ -106,6 +111,9 @@ pub struct SnapshotPart {
     pub failure: Option<Error>,
     /// Set if the view is not confirmed: the time since it was. Only for `ViewRequirement::Available`.
     pub stale_age: Option<Duration>,
+    /// Set with `stale_age` if the view is of a cached set, and may lack buffered rows that match the search.
+    #[serde(skip)]
+    pub may_lack_rows: bool,
     /// The sequence number of a cached view with `stale_age`, which can differ from those of the shard's other parts.
     #[serde(skip)]
     cached_sequence: Option<SequenceNumber>,
@@ -124,6 +132,7 @@ impl SnapshotPart {
             announced: Vec::new(),
             failure: None,
             stale_age: None,
+            may_lack_rows: false,
             cached_sequence: None,
             selected: None,
         }
@@ -173,9 +182,9 @@ pub struct ViewCache {
     environment: Environment,
     membership: Membership,
     checker: Arc<ShardChecker>,
-    views: BoundedCache<ViewKey, CachedView>,
+    views: BoundedCache<CacheKey, CachedView>,
     /// By the version of a table of kinds, the one view whose size includes it.
-    charged_views: BoundedCache<u64, ViewKey>,
+    charged_views: BoundedCache<u64, CacheKey>,
     leases: LeaseTable,
     sets: SetCache,
     first_loads: FirstLoads,
@@ -196,6 +205,11 @@ fn quantize_start_time(start_time: Timestamp, now: Timestamp, index: IndexUuid) 
     let (step, earliest) = (span / 4, now.saturating_sub(span));
     let phase = (index.0 >> 1) as Timestamp % step;
     earliest.saturating_sub(earliest.saturating_sub(phase).rem_euclid(step))
+}
+
+/// A start time is between one and two spans before `now`.
+fn compute_cache_key((shard, index, start_time): ViewKey, now: Timestamp) -> CacheKey {
+    (shard, index, VIEW_SPANS.partition_point(|span| now.saturating_sub(2 * span) > start_time))
 }
 
 /// UUIDs are random.
@@ -276,10 +290,13 @@ impl ViewCache {
         })
     }
 
+    fn find_view(&self, key: ViewKey, now: Timestamp) -> Option<CachedView> {
+        self.views.get(&compute_cache_key(key, now)).filter(|view| view.start_time == key.2)
+    }
+
     /// The view of a longer range or of a set may be old, and its new segments may have come with another view of the index.
     fn find_known_segment_number(&self, (shard, index): (ShardId, IndexUuid), epoch: Epoch) -> u64 {
-        let now = self.environment.get_wall_time();
-        let hour_view = self.views.peek(&(shard, index, quantize_start_time(now, now, index)));
+        let hour_view = self.views.peek(&(shard, index, 0));
         let hour_number =
             hour_view.filter(|view| view.version.epoch == epoch).map(|view| find_last_segment_number(&view));
         hour_number.max(self.sets.segment_numbers.peek(&(shard, index, epoch))).unwrap_or(0)
@@ -348,7 +365,8 @@ impl ViewCache {
             (shard, uuid, quantize_start_time(request.start_time, wall_time, uuid))
         };
         let keys: Vec<ViewKey> = indexes.iter().map(create_key).collect();
-        let list_bases = || Vec::from_iter(keys.iter().map(|key| self.views.get(key)));
+        let key_time = wall_time;
+        let list_bases = || Vec::from_iter(keys.iter().map(|key| self.find_view(*key, key_time)));
         let (mut bases, mut timeout, mut _load) = (list_bases(), request.timeout, None);
         if bases.iter().filter(|base| base.is_none()).count() >= MIN_SHARED_LOAD_INDEX_COUNT
             && self.can_share_load(shard, request.requirement)
@@ -462,7 +480,13 @@ impl ViewCache {
     ) -> Option<(u64, Duration)> {
         let (environment, membership) = (&self.environment, &self.membership);
         let owner = membership.get_state().get_shard_owner(shard).cloned()?;
-        let bases: Vec<_> = keys.iter().map(|key| self.views.get(key)).collect();
+        let now = environment.get_wall_time();
+        // Searches have moved on from a view whose start time is outdated.
+        let is_current = |key: &ViewKey| {
+            self.views.peek(&compute_cache_key(*key, now)).is_none_or(|view| view.start_time <= key.2)
+        };
+        let keys: Vec<_> = keys.iter().copied().filter(is_current).collect();
+        let bases: Vec<_> = keys.iter().map(|key| self.find_view(*key, now)).collect();
         let view = ShardViewRequest {
             shard,
             minimum_sequence: bases.iter().flatten().map(|base| base.sequence).max().unwrap_or_default(),
@@ -510,7 +534,16 @@ impl ViewCache {
         {
             return Ok(Some((sort_segments(segments.clone()), first_values)));
         }
-        let latest = self.views.peek(&key);
+        let now = self.environment.get_wall_time();
+        let cache_key = compute_cache_key(key, now);
+        let mut latest = self.views.peek(&cache_key);
+        // After a backward step of the clock, a later start time is of no use.
+        let is_outdated = latest.take_if(|view| view.start_time != key.2).is_some_and(|view| {
+            view.start_time > key.2
+                && VIEW_SPANS
+                    .get(cache_key.2)
+                    .is_some_and(|span| view.start_time <= now.saturating_sub(*span))
+        });
         let get_base = || base.ok_or_else(|| format_error!(Internal, "a view refers to an unknown version"));
         let (segments, memory_size) = match (&update.segments, &latest) {
             (SegmentListUpdate::IndexDeleted, _) => return Ok(None),
@@ -531,13 +564,14 @@ impl ViewCache {
                 // A held renewal was sent before later checks, but has newer announcements.
                 || (latest.sequence, latest.version) == (sequence, update.version) && latest.announced.len() < update.announced.len()
         });
-        if is_newer {
+        if is_newer && !is_outdated {
             let memory_size =
                 memory_size.unwrap_or_else(|| segments.iter().map(|entry| estimate_entry_bytes(entry)).sum());
             let segments = segments.clone();
             self.views.insert(
-                key,
+                cache_key,
                 CachedView {
+                    start_time: key.2,
                     version: update.version,
                     sequence,
                     check_time,
@@ -546,7 +580,7 @@ impl ViewCache {
                     first_values: first_values.clone(),
                     announced: update.announced.clone(),
                     memory_size,
-                    first_values_size: self.charge_first_values(key, &first_values),
+                    first_values_size: self.charge_first_values(cache_key, &first_values),
                 },
             );
         }
@@ -570,7 +604,7 @@ impl ViewCache {
     }
 
     /// The bytes of `values` that count for the view `key`. Thousands of indexes may share their kinds.
-    fn charge_first_values(&self, key: ViewKey, values: &FirstValues) -> usize {
+    fn charge_first_values(&self, key: CacheKey, values: &FirstValues) -> usize {
         let kinds = values.get_kinds();
         let other_key = self.charged_views.get(&kinds.get_version()).filter(|other_key| *other_key != key);
         let other_view = other_key.and_then(|other_key| self.views.peek(&other_key));

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use dunlin_catalog::{ResolveOptions, TemplateKind, select_templates};
 use dunlin_core::{Error, Result, format_error};
@@ -11,6 +12,16 @@ use crate::transport::Request;
 
 /// Each check of a write waits for the store.
 const CONCURRENT_CHECK_COUNT: usize = 256;
+
+fn check_shard_count(expression: &str, shard_count: Option<u16>) -> Result<()> {
+    match shard_count > Some(1) {
+        true => Err(format_error!(
+            Unsupported,
+            "[routing] is not supported for [{expression}], whose [number_of_shards] is above 1"
+        )),
+        false => Ok(()),
+    }
+}
 
 impl Request<'_> {
     /// For a request with `routing`: fails if an index of `expression` has a `number_of_shards` above 1.
@@ -23,13 +34,16 @@ impl Request<'_> {
             Some(shard_count) => shard_count,
             None => Box::pin(self.find_template_shard_count(expression)).await?,
         };
-        match shard_count > Some(1) {
-            true => Err(format_error!(
-                Unsupported,
-                "[routing] is not supported for [{expression}], whose [number_of_shards] is above 1"
-            )),
-            false => Ok(()),
-        }
+        check_shard_count(expression, shard_count)
+    }
+
+    /// The same for a search, which may resolve `expression` in a catalog that was confirmed up to `max_age` ago.
+    pub async fn check_stale_routing(&self, expression: &str, max_age: Duration) -> Result<()> {
+        let options = ResolveOptions { ignore_unavailable: true, ..ResolveOptions::default() };
+        let authorized = self.authorize_expression(expression, options)?;
+        let catalog = self.get_catalog()?.with_scope(authorized.scope).with_stale_reads(max_age);
+        let indexes = catalog.resolve_expression(&authorized.text, authorized.options).await?;
+        check_shard_count(expression, indexes.iter().map(|index| index.metadata.home_shard_count).max())
     }
 
     async fn find_template_shard_count(&self, expression: &str) -> Result<Option<u16>> {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_core::codec::measure_message;
+use dunlin_core::limits::SEARCH_GRACE_PERIOD;
 use dunlin_core::{
     ErrorKind, MemoryReservation, Result, SessionToken, ShardId, format_error, measure_allocation,
 };
@@ -44,7 +45,10 @@ impl Request<'_> {
         parameters: &Parameters,
     ) -> Result<SearchTarget> {
         if parameters.iter().any(|(name, value)| name == "routing" && !value.is_empty()) {
-            self.check_routing(expression).await?;
+            match self.stale_preference.allows_stale_results(self.principal) {
+                true => Box::pin(self.check_stale_routing(expression, self.get_max_catalog_age())).await?,
+                false => self.check_routing(expression).await?,
+            }
         }
         let AuthorizedExpression { text, options, scope } =
             self.authorize_expression(expression, read_resolve_options(parameters)?)?;
@@ -56,6 +60,11 @@ impl Request<'_> {
             parse_alias_filter: dunlin_dsl::parse_query,
             index_clauses: Default::default(),
         }))
+    }
+
+    /// An alias may restrict what an API key reads.
+    fn get_max_catalog_age(&self) -> Duration {
+        if self.principal.key_id.is_some() { self.api.config.stale_key_grace } else { Duration::MAX }
     }
 
     pub fn create_search_options(&self) -> SearchOptions {
@@ -89,11 +98,7 @@ impl Request<'_> {
             allow_partial_results: self.allows_partial_results(parameters)?,
             allow_stale_results: self.stale_preference.allows_stale_results(self.principal)
                 && !self.session.has_unlisted_searches(),
-            // An alias may restrict what an API key reads.
-            max_catalog_age: match self.principal.key_id {
-                Some(_) => self.api.config.stale_key_grace,
-                None => Duration::MAX,
-            },
+            max_catalog_age: self.get_max_catalog_age(),
             timeout: search.timeout,
             is_profiled: search.is_profiled,
             hit_content: search.get_hit_content(),
@@ -367,7 +372,18 @@ pub(crate) async fn serve_multi_search(request: &Request<'_>) -> Result<Reply> {
         tokio::task::yield_now().await;
         let (line, line_parameters) = (request.body.slice(line_range.clone()), parameters.clone());
         let parse = move || dunlin_dsl::parse_search(&line, &line_parameters, now);
-        let (search, _parsed_memory) = request.parse_query_text(line_range.len(), parse).await?;
+        let (mut search, _parsed_memory) = request.parse_query_text(line_range.len(), parse).await?;
+        // Each search that starts may wait for the grace period.
+        if search
+            .timeout
+            .is_some_and(|timeout| request.start_time.elapsed().saturating_sub(timeout) > SEARCH_GRACE_PERIOD)
+        {
+            return Err(format_error!(
+                Unavailable,
+                "the search exceeded its timeout behind the request's earlier ones"
+            ));
+        }
+        search.timeout = request.compute_remaining_time(search.timeout);
         let response = match request.search_indexes(expression, &parameters, &search).await {
             Err(error) if error.kind == ErrorKind::Overloaded => {
                 tokio::time::sleep(compute_refusal_delay(&error, 0)).await;

@@ -110,17 +110,17 @@ impl Authenticator {
         if hash_secret(secret.as_bytes()).ct_eq(cluster_secret_hash).into() {
             return Ok(self.administrator.clone());
         }
-        let has_key_id = |(user, _): &(String, String)| user.len() == KEY_ID_LENGTH;
-        let (user, secret) = [decode_credentials(&secret), Some((user, secret))]
-            .into_iter()
-            .flatten()
-            .find(has_key_id)
-            .ok_or_else(create_credentials_error)?;
+        let (user, secret) = select_key_credentials(user, secret).ok_or_else(create_credentials_error)?;
         let key = self.keys.as_ref().ok_or_else(create_coordinator_error)?.get_key(&user, preference).await?;
-        if !bool::from(hash_secret(secret.as_bytes()).ct_eq(&key.record.secret_hash)) {
-            return Err(create_credentials_error());
-        }
-        key.get_valid_principal(&user)
+        key.verify_secret(&user, &secret)
+    }
+
+    /// The cached state of the request's API key, of any age. It permits nothing until it is revalidated.
+    pub fn find_unconfirmed_principal(&self, headers: &HeaderMap) -> Option<Arc<Principal>> {
+        let (user, secret) = read_credentials(headers)?;
+        let (id, secret) = select_key_credentials(user, secret)?;
+        let key = self.keys.as_ref()?.state.lock().keys.get(&id)?.clone();
+        key.verify_secret(&id, &secret).ok()
     }
 
     /// The current state of `principal`, for a request that was authenticated earlier. Fails as a new request would.
@@ -165,6 +165,13 @@ impl CachedKey {
         Arc::new(Self { generation, record, principal })
     }
 
+    fn verify_secret(&self, id: &str, secret: &str) -> Result<Arc<Principal>> {
+        match bool::from(hash_secret(secret.as_bytes()).ct_eq(&self.record.secret_hash)) {
+            true => self.get_valid_principal(id),
+            false => Err(create_credentials_error()),
+        }
+    }
+
     fn get_valid_principal(&self, id: &str) -> Result<Arc<Principal>> {
         let has_passed = |time| i128::from(time) <= jiff::Timestamp::now().as_nanosecond();
         if self.record.is_invalidated || self.record.expiration_time.is_some_and(has_passed) {
@@ -186,6 +193,12 @@ fn read_credentials(headers: &HeaderMap) -> Option<(String, String)> {
         return Some((String::new(), value.trim().to_owned()));
     }
     decode_credentials(value.trim()).filter(|_| has_scheme(["basic", "apikey"]))
+}
+
+/// The id and the secret of an API key, which may be encoded in `secret`.
+fn select_key_credentials(user: String, secret: String) -> Option<(String, String)> {
+    let candidates = [decode_credentials(&secret), Some((user, secret))];
+    candidates.into_iter().flatten().find(|(id, _)| id.len() == KEY_ID_LENGTH)
 }
 
 /// `text` is `user:secret` in base64.

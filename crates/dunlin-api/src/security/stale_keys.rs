@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_catalog::{CatalogClient, STALE_READ_INTERVAL};
+use dunlin_catalog::{CachedAnswer, CatalogClient, STALE_READ_INTERVAL};
 use dunlin_core::{Environment, MonotonicTime};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -69,12 +69,15 @@ impl StaleKeys {
         known: Option<StaleKey>,
         confirmed: Option<(Arc<CachedKey>, MonotonicTime)>,
     ) -> Option<StaleKey> {
-        let is_outage = known.is_some();
+        let fallback = known
+            .as_ref()
+            .map(|_| CachedAnswer::Stale)
+            .or(confirmed.as_ref().map(|_| CachedAnswer::Confirmed));
         let previous = known.map(|known| (known.key, known.confirmation_time)).into_iter().chain(confirmed);
         let previous = previous.max_by_key(|(_, time)| *time);
         let _permit = if previous.is_none() { self.unknown_key_lookups.acquire().await.ok() } else { None };
         let (key, confirmation_time) =
-            match self.catalog.get_stale_resource(KEY_NAMESPACE, id, is_outage).await {
+            match self.catalog.get_stale_resource(KEY_NAMESPACE, id, fallback).await {
                 Ok((value, time)) => {
                     let record = decode_key(&value?).ok()?;
                     let key = CachedKey::new(id, record, Bytes::new(), previous.as_ref().map(|(key, _)| key));

@@ -19,6 +19,7 @@ use super::connection_memory::FREE_BYTES;
 use super::discard::discard_short_body;
 use super::filter_path::PathFilter;
 use super::incoming::IncomingBody;
+use super::key_checks::KeyCheck;
 use super::protocol::Protocol;
 use super::request::{Request, check_parameters};
 use super::response::Reply;
@@ -150,12 +151,13 @@ impl Api {
         url_charge.grow_to(query.len() + memchr::memchr_iter(b'&', query).count() * BYTES_PER_PARAMETER)?;
         let parameters: Vec<_> = url::form_urlencoded::parse(query).into_owned().collect();
         let stale_preference = StalePreference::read_from(endpoint, &head.headers, &parameters);
+        let key_check = KeyCheck { api: self, endpoint, parameters: &parameters, start_time };
         let principal = match endpoint.access {
             Access::Public => self.authenticator.get_anonymous_principal(),
             _ => {
                 connection.permit.begin_authentication();
                 let preference = stale_preference.clone().unwrap_or(StalePreference::Refused);
-                let principal = self.authenticator.authenticate_request(&head.headers, preference).await;
+                let principal = key_check.authenticate_request(&head.headers, preference).await;
                 connection.permit.end_authentication(principal.is_ok());
                 principal?
             }
@@ -234,7 +236,8 @@ impl Api {
             return Err(create_body_error());
         }
         // The client decides when the body ends, which may be long after its API key was invalidated or updated.
-        let current_principal = self.authenticator.revalidate_principal(&principal, stale_preference).await?;
+        let current_principal =
+            key_check.revalidate_principal(&principal, stale_preference, &body.bytes).await?;
         let write_policy = write_policy.restrict_to(endpoint.access);
         let request = Request {
             api: self,
@@ -258,7 +261,7 @@ impl Api {
         // A read may have waited, and seen later writes. A change that was applied must report that.
         let result = match result {
             Ok(reply) if !request.is_change() && !reply.is_part => {
-                request.check_key_validity().await.map(|()| reply)
+                key_check.confirm_key(&request).await.map(|()| reply)
             }
             result => result,
         };

@@ -16,6 +16,7 @@ mod http2;
 pub mod http2_frames;
 mod incoming;
 mod indentation;
+mod key_checks;
 pub mod overload;
 pub mod protocol;
 mod read_meter;

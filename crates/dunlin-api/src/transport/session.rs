@@ -1,7 +1,7 @@
 //! The session token of a request: the client's, and what its connection has read.
 //!
-//! The connection's token constrains views but is never sent back, since a proxy shares one connection
-//! between clients.
+//! The connection's token constrains the views of owners. It hides no cached view and is never sent back, since a proxy
+//! shares one connection between clients.
 //!
 //! Invariant: an encoded token has at most `MAX_TOKEN_LENGTH` bytes. See `journal/session-tokens.md`.
 
@@ -130,7 +130,7 @@ impl Session {
 
     /// What a search must include.
     pub fn get_requirement(&self) -> SessionToken {
-        let mut requirement = self.connection.0.lock().clone();
+        let mut requirement = self.connection.0.lock().restrict_to_owners();
         self.token.lock().iter().for_each(|token| requirement.merge_token(&token.sequences));
         requirement
     }
@@ -186,6 +186,16 @@ mod tests {
     use dunlin_core::{SequenceNumber, ShardId};
 
     use super::*;
+
+    #[test]
+    fn connection_constrains_only_the_views_of_owners() {
+        let (connection, shard, mut read) = (Arc::default(), ShardId(1), SessionToken::default());
+        let create_session = || Session::read_from(&HeaderMap::new(), Arc::clone(&connection)).unwrap();
+        read.advance_shard(shard, SequenceNumber(7));
+        create_session().record_search(&read);
+        let requirement = create_session().get_requirement();
+        assert_eq!((requirement.get_sequence(shard).0, requirement.get_common_sequence(shard).0), (7, 0));
+    }
 
     #[test]
     fn bounds_the_token_and_waits_only_for_unlisted_writes() {

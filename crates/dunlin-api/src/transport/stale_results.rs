@@ -8,6 +8,8 @@ use super::routes::Endpoint;
 use crate::security::Principal;
 
 pub(crate) const STALE_PARAMETER: &str = "allow_stale_results";
+/// An endpoint with this group of parameters labels stale results. One with the parameter in another group ignores it.
+pub(crate) const STALE_OPT_IN: &[&str] = &[STALE_PARAMETER];
 const STALE_HEADER: &str = "X-Dunlin-Allow-Stale";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -19,11 +21,9 @@ pub(crate) enum StalePreference {
 }
 
 impl StalePreference {
-    /// `Refused` unless `endpoint` lists `STALE_PARAMETER`, and so labels its results, and the request opens no scroll.
+    /// `Refused` unless `endpoint` lists `STALE_OPT_IN` and the request opens no scroll.
     pub fn read_from(endpoint: &Endpoint, headers: &HeaderMap, parameters: &Parameters) -> Result<Self> {
-        if !endpoint.parameters.iter().any(|names| names.contains(&STALE_PARAMETER))
-            || find_parameter(parameters, "scroll").is_some()
-        {
+        if !endpoint.parameters.contains(&STALE_OPT_IN) || find_parameter(parameters, "scroll").is_some() {
             return Ok(Self::Refused);
         }
         let is_allowed = match (find_parameter(parameters, STALE_PARAMETER), headers.get(STALE_HEADER)) {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dunlin_core::{MonotonicTime, Result, ShardId, format_error};
+use dunlin_core::{ErrorKind, MonotonicTime, Result, ShardId, format_error};
 use dunlin_protocol::Rpc;
 use parking_lot::Mutex;
 
@@ -23,8 +23,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub const STALE_READ_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the owner gets before a cached answer is used. It outlasts a failover.
 const OWNER_TIMEOUT: Duration = Duration::from_secs(5);
-/// Replaces `OWNER_TIMEOUT` if the cached answer is already stale, or confirmed reads have timed out.
+/// Replaces `OWNER_TIMEOUT` if there is a cached answer, and it is already stale or confirmed reads have timed out.
 const OUTAGE_OWNER_TIMEOUT: Duration = Duration::from_millis(60);
+
+/// What a caller uses if the owner does not answer its stale read.
+#[derive(Clone, Copy, PartialEq)]
+pub enum CachedAnswer {
+    Confirmed,
+    Stale,
+}
 
 pub(super) struct StaleReads {
     max_age: Duration,
@@ -46,26 +53,26 @@ impl CatalogClient {
     }
 
     /// As [`Self::get_resource`], with the time at which the value was last confirmed. It does not return while shard 0
-    /// holds its lease, so the caller runs it beside a confirmed read. `is_outage` shortens the timeout.
+    /// holds its lease, so the caller runs it beside a confirmed read. A `fallback` can shorten the timeout.
     pub async fn get_stale_resource(
         &self,
         namespace: &str,
         key: &str,
-        is_outage: bool,
+        fallback: Option<CachedAnswer>,
     ) -> Result<(Option<Bytes>, MonotonicTime)> {
         let request = ReadResourcesRequest { namespace: namespace.to_owned(), key: Some(key.to_owned()) };
-        let (mut values, confirmation_time) = self.read_stale_state(request, is_outage).await?;
+        let (mut values, confirmation_time) = self.read_stale_state(request, fallback).await?;
         Ok((values.pop().map(|(_, value)| value), confirmation_time))
     }
 
     async fn read_stale_state<R: Rpc>(
         &self,
         request: R,
-        is_outage: bool,
+        fallback: Option<CachedAnswer>,
     ) -> Result<(R::Response, MonotonicTime)> {
         let (environment, request) = (&self.0.environment, StaleRead(request));
         environment.sleep(STALE_READ_DELAY).await;
-        let is_outage = is_outage || self.is_in_outage();
+        let is_outage = fallback.is_some_and(|answer| answer == CachedAnswer::Stale || self.is_in_outage());
         loop {
             let send_time = environment.get_monotonic_time();
             let deadline = send_time + if is_outage { OUTAGE_OWNER_TIMEOUT } else { OWNER_TIMEOUT };
@@ -91,6 +98,7 @@ impl CatalogClient {
         let Some(stale_reads) = self.1.stale_reads.as_ref().filter(|reads| !reads.max_age.is_zero()) else {
             return confirmed_read.await;
         };
+        let start_time = self.0.environment.get_monotonic_time();
         let mut stale_read = Box::pin(async {
             let resolution = self.look_up_stale_resolution(create_lookup()).await?;
             let age = self.0.environment.get_monotonic_time() - resolution.confirmation_time;
@@ -106,7 +114,11 @@ impl CatalogClient {
                 },
                 result = &mut confirmed_read => match result {
                     Err(error) if error.kind.is_transient() && is_stale_read_running => {
-                        let resolution = self.0.environment.run_with_timeout(STALE_READ_INTERVAL, stale_read).await;
+                        let mut deadline = self.0.environment.get_monotonic_time() + STALE_READ_INTERVAL;
+                        if error.kind == ErrorKind::Unavailable {
+                            deadline = deadline.max(start_time + OWNER_TIMEOUT);
+                        }
+                        let resolution = self.0.environment.run_until(deadline, stale_read).await;
                         break resolution.flatten().ok_or(error)?;
                     }
                     result => return result,
@@ -127,7 +139,8 @@ impl CatalogClient {
         }
         let known_tag = known.as_ref().map(|known| known.tag);
         let request = ExclusiveLookupRequest { lookup: lookup.clone(), known_tag, tenant: self.1.tenant };
-        let result = self.read_stale_state(request, read_time.is_some()).await;
+        let fallback = read_time.map(|_| CachedAnswer::Stale).or(known_tag.map(|_| CachedAnswer::Confirmed));
+        let result = self.read_stale_state(request, fallback).await;
         let stale_read_time = Some(self.0.environment.get_monotonic_time());
         match result {
             Ok((response, time)) => {

@@ -241,12 +241,21 @@ impl RpcClient {
         std::mem::take(&mut self.0.failed_addresses.lock())
     }
 
-    /// Whether a new connection to `address` completes its handshake.
-    pub(crate) async fn probe_address(&self, address: &Address) -> bool {
+    async fn open_probe(&self, address: &Address) -> io::Result<()> {
         let ClientState { environment, transport, cluster_secret, .. } = &*self.0;
         open_stream(environment.clone(), transport.clone(), address.clone(), cluster_secret.clone())
             .await
-            .is_ok()
+            .map(drop)
+    }
+
+    /// Whether a new connection to `address` completes its handshake.
+    pub(crate) async fn probe_address(&self, address: &Address) -> bool {
+        self.open_probe(address).await.is_ok()
+    }
+
+    /// Whether the host of `address` refuses a connection, or another process answers there.
+    pub async fn has_process_ended(&self, address: &Address) -> bool {
+        self.open_probe(address).await.is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
     }
 
     /// As [`Self::probe_address`], but a saturated link may drop the packets of all but one of several connections.

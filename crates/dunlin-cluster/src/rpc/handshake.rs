@@ -39,7 +39,8 @@ pub(super) async fn run_client_handshake(
     stream.read_exact(&mut time).await?;
     match expected_id {
         Some(expected_id) if expected_id != actual_id => {
-            Err(io::Error::other(format!("the peer is node {actual_id}, not node {expected_id}")))
+            let message = format!("the peer is node {actual_id}, not node {expected_id}");
+            Err(io::Error::new(io::ErrorKind::ConnectionRefused, message))
         }
         _ => Ok(PeerClock { peer_time: decode_time(time), arrival_time: environment.get_monotonic_time() }),
     }

@@ -65,6 +65,8 @@ pub struct SearchRequest {
     pub is_deletion: bool,
     /// For tests: every row is evaluated, without any [`dunlin_segment::Shortcut`] that depends on derived data.
     pub scans_rows: bool,
+    /// A segment's rows are counted only together with its hits, and not by a run or a combined segment.
+    pub counts_each_segment: bool,
 }
 
 pub type AliasedIndexes = Vec<(Vec<String>, Vec<String>)>;
@@ -187,6 +189,7 @@ impl Default for SearchRequest {
             aliased_indexes: None,
             is_deletion: false,
             scans_rows: false,
+            counts_each_segment: false,
         }
     }
 }

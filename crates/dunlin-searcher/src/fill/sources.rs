@@ -36,6 +36,8 @@ const OWNER_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const OWNER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Longer than a stall of the store.
 const MAX_STORE_SILENCE: Duration = Duration::from_secs(2);
+/// An owner's budget for stored chunks refills within this time.
+const OWNER_RETRY_INTERVAL: Duration = Duration::from_millis(400);
 const PEER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -177,33 +179,47 @@ impl ChunkLoader {
         hedge_failures
     }
 
-    /// While a store answers no request of this node, other searchers are asked to read it. `loads` is not empty.
+    /// While a store answers no request of this node, other searchers are asked to read it, and owners are asked again for what
+    /// they have declined. `loads` is not empty.
     async fn load_from_store_or_peer(&self, loads: &[ChunkRead]) -> FailedLoads {
-        let remaining = Mutex::new(None::<Vec<ChunkRead>>);
-        let load_from_peers = async {
+        let (completed, window) = (&Mutex::new(HashSet::default()), &Semaphore::new(WINDOW_BYTES));
+        let is_pending = |load: &ChunkRead| !completed.lock().contains(&load.get_load_key());
+        let load_during_silence = async |asks_owner: bool| {
             let mut delay = PEER_CHECK_INTERVAL;
-            while remaining.lock().as_ref().is_none_or(|loads| !loads.is_empty()) {
+            loop {
                 self.peers.environment.sleep(delay).await;
-                if self.store.get_silence_duration() >= MAX_STORE_SILENCE
-                    && let Some(peer) = self.peers.membership.select_other_searchers(1).pop()
-                {
-                    let pending = remaining.lock().get_or_insert_with(|| loads.to_vec()).clone();
+                let max_silence = if asks_owner { OWNER_RETRY_INTERVAL } else { MAX_STORE_SILENCE };
+                if self.store.get_silence_duration() < max_silence {
+                    continue;
+                }
+                let pending = Vec::from_iter(loads.iter().copied().filter(is_pending));
+                let failed = if asks_owner {
+                    let failed = self.load_from_sources(&[Source::Owner], pending.clone(), window).await;
+                    failed.into_iter().map(|(load, _)| load).collect()
+                } else {
+                    let Some(peer) = self.peers.membership.select_other_searchers(1).pop() else { continue };
                     let batches =
                         split_reads(&pending, MAX_BATCH_BYTES).map(|batch| self.load_from_peer(&peer, batch));
-                    let failed = join_all(batches.collect::<Vec<_>>()).await.concat();
-                    (*remaining.lock(), delay) = (Some(failed), delay * 2);
+                    join_all(batches.collect::<Vec<_>>()).await.concat()
+                };
+                let failed: HashSet<_> = failed.iter().map(ChunkRead::get_load_key).collect();
+                completed
+                    .lock()
+                    .extend(pending.iter().map(ChunkRead::get_load_key).filter(|key| !failed.contains(key)));
+                if !loads.iter().any(is_pending) {
+                    return;
                 }
+                delay = if asks_owner { OWNER_RETRY_INTERVAL } else { delay * 2 };
             }
         };
+        let has_other_sources = matches!(loads[0].store_access, StoreAccess::Allowed | StoreAccess::Deferred);
         let mut failed = tokio::select! {
             biased;
             failed = self.load_from_store(loads) => failed,
-            () = load_from_peers, if matches!(loads[0].store_access, StoreAccess::Allowed | StoreAccess::Deferred) => Vec::new(),
+            () = load_during_silence(true), if has_other_sources => Vec::new(),
+            () = load_during_silence(false), if has_other_sources => Vec::new(),
         };
-        if let Some(remaining) = remaining.into_inner() {
-            let incomplete: HashSet<_> = remaining.iter().map(ChunkRead::get_load_key).collect();
-            failed.retain(|(load, _)| incomplete.contains(&load.get_load_key()));
-        }
+        failed.retain(|(load, _)| is_pending(load));
         failed
     }
 

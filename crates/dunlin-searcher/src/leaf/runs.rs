@@ -82,7 +82,10 @@ impl Execution<'_> {
                 is_slow = environment.get_monotonic_time() - start_time > MAX_FAST_RUN_DURATION;
                 if !outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Preempted) {
                     self.finish_run(run, search, outcome)?;
-                    if let ([_], Some(matches)) = (&self.plans[..], &run.matches) {
+                    // A partial result could lack the hits of a run that is not counted, without knowing it.
+                    if let ([_], Some(matches)) = (&self.plans[..], &run.matches)
+                        && (run.role.is_counted() || !self.allows_failures)
+                    {
                         hit_times = hit_times.intersect(matches.time_range);
                     }
                     continue;

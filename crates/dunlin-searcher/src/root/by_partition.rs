@@ -43,6 +43,8 @@ use crate::{SearchResponse, ShardFailure};
 const MIN_SHARD_PARTITION_INDEX_COUNT: usize = 32;
 /// A search that allows partial results leaves a longer wait for a view to the root, which can omit the shard.
 const PARTIAL_VIEW_TIMEOUT: Duration = Duration::from_secs(1);
+/// Replaces it for a search that allows stale results, which uses cached views after 5 s.
+const STALE_VIEW_TIMEOUT: Duration = Duration::from_secs(6);
 /// The first round may only ask for the stored kinds, and each later one may meet a new field.
 const MAX_BINDING_COUNT: usize = 4;
 
@@ -54,6 +56,10 @@ struct RootShard {
     /// Of the UUIDs of those indexes. A collision only makes a guess wrong.
     index_hash: u64,
     first_values: Option<Arc<SetFirstValues>>,
+    /// The partition of its present owner's shards, if the set has such partitions.
+    owner_unit: Option<UnitKey>,
+    /// That unit at the last search that got a confirmed view. Its replicas have the cached views and segments.
+    previous_unit: Option<UnitKey>,
 }
 
 type RootShards = BTreeMap<ShardId, RootShard>;
@@ -102,8 +108,8 @@ pub(crate) struct PartitionSearchResponse {
     searched: LeafResponse,
     /// Of the views.
     sequences: SessionToken,
-    /// See `SnapshotPart::stale_age`.
-    stale_ages: Vec<(ShardId, Duration)>,
+    /// See `SnapshotPart::stale_age` and `may_lack_rows`.
+    stale_ages: Vec<(ShardId, Duration, bool)>,
     /// Those of the views whose hash the request lacked.
     first_values: Vec<(ShardId, SetFirstValues)>,
     /// The segments that hold the hits of `searched`, as they are placed for fetches.
@@ -282,14 +288,16 @@ impl RootSearch<'_> {
         let calls = try_join_all(groups.into_iter().map(|group| self.call_partitions(merged, shards, group)));
         let calls = Box::pin(node.environment.run_until(self.deadline, calls));
         let responses = ticket.measure_phase(Phase::Leaves, calls).await;
+        let mut stale_shards = HashSet::default();
         for response in responses.ok_or_else(|| format_error!(Unavailable, "it exceeded its timeout"))?? {
             all.stale_indexes.extend(response.stale_indexes);
             all.session.merge_token(&response.sequences);
             all.hit_segments.extend(response.hit_segments);
-            for (id, age) in response.stale_ages {
+            for (id, age, may_lack_rows) in response.stale_ages {
+                stale_shards.insert(id);
                 let positions = shards.get(&id).into_iter().flat_map(|shard| &shard.positions);
-                all.stale_views.extend(positions.map(|position| {
-                    ShardFailure::create_stale_view(&indexes[*position as usize].name, id, age)
+                all.stale_views.extend(positions.flat_map(|position| {
+                    super::list_stale_failures(&indexes[*position as usize], id, age, may_lack_rows)
                 }));
             }
             for (id, values) in response.first_values {
@@ -298,13 +306,20 @@ impl RootSearch<'_> {
                 (shard.first_values, all.has_new_values) = (Some(values), true);
             }
         }
+        for (id, shard) in shards.iter().filter(|_| merged.is_some()) {
+            if let Some(unit) = shard.owner_unit.filter(|unit| shard.previous_unit != Some(*unit))
+                && (shard.previous_unit.is_none() || !stale_shards.contains(id))
+            {
+                node.set_units.insert((*id, shard.index_hash), unit);
+            }
+        }
         Ok(all)
     }
 
     /// One entry for each call. Partitions on one searcher share it, unless a hedge would send them to different ones.
     fn group_partitions(
         &self,
-        shards: &RootShards,
+        shards: &mut RootShards,
         search_hash: Option<u64>,
     ) -> Vec<(TaskGroup, Vec<PartitionShard>)> {
         let placement = &self.node.create_placement(self.unit, self.indexes, self.time_range);
@@ -313,7 +328,15 @@ impl RootSearch<'_> {
             .then(|| compute_set_unit(self.indexes));
         let mut partitions = BTreeMap::<_, Vec<_>>::new();
         for (&shard, known) in shards {
-            let unit = compute_partition_unit(&placement.topology.state, shard, set_unit);
+            let mut unit = compute_partition_unit(&placement.topology.state, shard, set_unit);
+            if set_unit.is_some() {
+                known.owner_unit = Some(unit);
+                known.previous_unit = self.node.set_units.get(&(shard, known.index_hash));
+            }
+            // In an outage of the store, a successor gives no view.
+            if self.options.get_view_requirement() == ViewRequirement::Available {
+                unit = known.previous_unit.unwrap_or(unit);
+            }
             let first_values_hash = known.first_values.as_ref().map(|values| values.hash);
             partitions.entry(unit).or_default().push(PartitionShard { shard, unit, first_values_hash });
         }
@@ -354,10 +377,11 @@ impl RootSearch<'_> {
             shards,
             session,
             requirement,
-            view_timeout: match options.allow_partial_results && requirement != ViewRequirement::Available {
-                true => self.compute_view_timeout().min(PARTIAL_VIEW_TIMEOUT),
-                false => self.compute_view_timeout(),
-            },
+            view_timeout: self.compute_view_timeout().min(match requirement {
+                ViewRequirement::Available => STALE_VIEW_TIMEOUT,
+                _ if options.allow_partial_results => PARTIAL_VIEW_TIMEOUT,
+                _ => Duration::MAX,
+            }),
         };
         let serve =
             || async { node.run_partition_search(&call, &node.admit_from_header(&call.header)?).await };
@@ -459,6 +483,7 @@ impl SearcherNode {
             requirement: *requirement,
             condition: &conditions.union,
             timeout: call.view_timeout,
+            outage_timeout: dunlin_core::limits::VIEW_TIMEOUT,
         };
         if let Resolved::Stale(stale_indexes) =
             ticket.measure_phase(Phase::View, set.check_views(&check)).await
@@ -474,7 +499,7 @@ impl SearcherNode {
             if let Some(error) = &part.failure {
                 return Err(super::create_view_error(&indexes[part.index as usize], part.shard, error));
             }
-            stale_ages.extend(part.stale_age.map(|age| (part.shard, age)));
+            stale_ages.extend(part.stale_age.map(|age| (part.shard, age, part.may_lack_rows)));
         }
         stale_ages.dedup();
         let first_values = call.list_changed_values(&set);

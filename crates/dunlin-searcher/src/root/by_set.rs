@@ -82,7 +82,7 @@ struct SetBinding {
 
 impl RootSearch<'_> {
     /// An ordinary check makes the owner build every index's buffered rows, of which a look-up needs almost none. Sets have no
-    /// read leases and no cached fallback, so other searches use them only for many indexes.
+    /// read leases, and their cached views may lack rows, so other searches use them only for many indexes.
     pub(super) fn checks_views_as_set(&self) -> bool {
         let RootSearch { node, ticket, indexes, request, options, .. } = *self;
         !request.scans_rows
@@ -112,12 +112,14 @@ impl RootSearch<'_> {
         let mut start_time =
             if self.request.reads_all_times() { TimeRange::ALL } else { self.time_range }.start;
         node.metrics.index_sets.inc_by(u64::from(restart_count == 0));
+        let partition_time = node.environment.get_monotonic_time();
         if self.can_search_by_partition()
             && let Some(searched) = Box::pin(self.search_by_partition()).await?
         {
             return Ok(searched);
         }
         Shortcut::IndexSet.record_use();
+        let outage_timeout = self.compute_outage_timeout(partition_time);
         let mut set = node.views.open_index_set(indexes, |_| true, start_time);
         set.request_new_segments();
         let mut binding = self.bind_set(set.merge_field_kinds())?;
@@ -129,6 +131,7 @@ impl RootSearch<'_> {
                 requirement: options.get_view_requirement(),
                 condition: &condition,
                 timeout: self.compute_view_timeout(),
+                outage_timeout,
             };
             match ticket.measure_phase(Phase::View, set.check_views(&check)).await {
                 Resolved::Stale(indexes) => return Ok(Resolved::Stale(indexes)),
@@ -145,8 +148,9 @@ impl RootSearch<'_> {
                     if search.request.reads_all_times() { TimeRange::ALL } else { search.time_range };
                 let SetSelection { snapshot, unfiltered, pair_count } =
                     set.select_segments(|index| binding.conditions.get_condition(index), time_range);
-                let may_restart = restart_count < MAX_STALE_RESTART_COUNT
-                    || snapshot.parts.iter().all(|part| part.stale_age.is_none());
+                let may_restart = (restart_count < MAX_STALE_RESTART_COUNT
+                    || snapshot.parts.iter().all(|part| part.stale_age.is_none()))
+                    && self.may_restart_in_time(restart_count);
                 // Filters of older segments would load all that the id directories spare a look-up of old lines.
                 let old_row_end = node.environment.get_wall_time().saturating_sub(RECENT_SPAN);
                 let uses_directories =

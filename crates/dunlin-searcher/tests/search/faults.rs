@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use dunlin_cluster::MemberStatus;
 use dunlin_core::{ErrorKind, NodeId, ShardId};
+use dunlin_query::SearchRequest;
+use dunlin_searcher::SearchCall;
 use dunlin_searcher::SearcherConfig;
 use futures::future::join_all;
 
@@ -294,5 +296,56 @@ async fn partial_search_omits_the_rows_whose_type_an_unavailable_shard_may_decid
         let failed_shards = Vec::from_iter(response.failures.iter().map(|failure| failure.shard.0));
         let expected_shards = if omits_rows { vec![2, 1] } else { vec![2] };
         assert_eq!((read_answer(&response), failed_shards), (expected, expected_shards));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn partial_result_counts_no_run_whose_hits_it_lacks() {
+    for timeout in [None, Some(Duration::from_secs(1))] {
+        // The sort's column must be only in the store.
+        let config =
+            SearcherConfig { warms_homes: false, min_run_segment_bytes: 0, ..SearcherConfig::default() };
+        let (mut cluster, index) = (TestCluster::start(1, config).await, create_index(1, &[1]));
+        for _ in 0..12 {
+            cluster.add_segment(&index, 1, 20_000, Residence::StoreOnly).await;
+        }
+        let mut call = create_partial_call(&[&index]);
+        call.options.hit_content = dunlin_searcher::HitContent::Metadata;
+        call.request.sort[0].key = dunlin_query::SortKey::Field("trace.keyword".to_owned());
+        for _ in 0..5 {
+            cluster
+                .client
+                .search(SearchCall {
+                    request: SearchRequest { size: 0, ..call.request.clone() },
+                    ..call.clone()
+                })
+                .await
+                .unwrap();
+            cluster.sleep_millis(1_000).await;
+        }
+        cluster.backend.set_outage(true);
+        call.options.timeout = timeout;
+        let response = cluster.client.search(call).await.unwrap();
+        assert!(response.timed_out || !response.failures.is_empty());
+        let (total, hits) = (response.result.total.unwrap().value, response.result.hits);
+        assert_eq!(hits.len(), HIT_COUNT.min(total as usize), "the total is {total} with {timeout:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_object_leaves_a_partial_search_time_for_the_other_segments() {
+    for (index_count, milliseconds) in [(2, 300), (2, 2_000), (70, 300), (70, 2_000)] {
+        let mut cluster = TestCluster::start(1, SearcherConfig::default()).await;
+        cluster.owner.lock().view_delay = Duration::from_millis(5);
+        let indexes = Vec::from_iter((0..index_count).map(|number| create_index(number, &[1])));
+        let segment = cluster.add_segment(&indexes[0], 1, 70, Residence::StoreOnly).await;
+        cluster.store.delete_objects(&[get_object_key(segment)]).await.unwrap();
+        cluster.add_segment(&indexes[1], 1, 70, Residence::OwnerAndStore).await;
+        for _ in 0..10 {
+            let mut call = create_partial_call(&Vec::from_iter(&indexes));
+            call.options.timeout = Some(Duration::from_millis(milliseconds));
+            let response = cluster.client.search(call).await.unwrap();
+            assert_eq!(read_answer(&response).0, 10, "{index_count} indexes in {milliseconds} ms");
+        }
     }
 }

@@ -20,11 +20,15 @@ fn count_calls(cluster: &TestCluster, method: &str) -> u64 {
         .sum()
 }
 
-fn create_recent_call(cluster: &TestCluster, indexes: &[&Arc<IndexMetadata>]) -> SearchCall {
+pub fn add_recent_filter(cluster: &TestCluster, call: &mut SearchCall) {
     let value = Literal::from_timestamp(cluster.environment.get_wall_time() - 3_600_000_000_000);
     let lower = Some(RangeBound { value, is_inclusive: true, is_normalized: false });
-    let mut call = create_call(indexes);
     call.request.add_filter(&Query::from_predicate("@timestamp", Predicate::Range { lower, upper: None }));
+}
+
+pub fn create_recent_call(cluster: &TestCluster, indexes: &[&Arc<IndexMetadata>]) -> SearchCall {
+    let mut call = create_call(indexes);
+    add_recent_filter(cluster, &mut call);
     call
 }
 
@@ -35,7 +39,7 @@ async fn assert_recent_search(cluster: &TestCluster, indexes: &[&Arc<IndexMetada
 }
 
 /// Each index has one of four shards and is a range of its own. The first has all shards.
-async fn create_set(cluster: &mut TestCluster, index_count: u16) -> Vec<Arc<IndexMetadata>> {
+pub async fn create_set(cluster: &mut TestCluster, index_count: u16) -> Vec<Arc<IndexMetadata>> {
     let mut indexes = vec![create_index(0, &[0, 1, 2, 3])];
     indexes.extend((1..index_count).map(|number| create_index(number.into(), &[number % 4])));
     for index in &indexes {

@@ -40,6 +40,7 @@ pub struct OwnerState {
     pub full_view_count: usize,
     pub served_bytes: usize,
     pub sends_new_segments: bool,
+    pub omits_buffered_rows: bool,
     pub row_request_count: usize,
     pub ignores_row_requests: bool,
     pub renewals: Vec<RenewLeaseRequest>,
@@ -99,7 +100,13 @@ impl OwnerState {
         let view =
             self.create_shard_view(&ShardViewRequest { shard, minimum_sequence, requirement, indexes })?;
         let changes = (0..).zip(view.indexes).collect();
-        Ok(ShardSetView { epoch: Epoch(1), sequence: view.sequence, changes, stale_age: None })
+        Ok(ShardSetView {
+            epoch: Epoch(1),
+            sequence: view.sequence,
+            changes,
+            omits_rows: self.omits_buffered_rows,
+            stale_age: None,
+        })
     }
 
     fn create_shard_view(&mut self, request: &ShardViewRequest) -> Result<ShardView> {

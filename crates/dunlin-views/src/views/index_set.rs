@@ -2,13 +2,15 @@
 //!
 //! Invariants: all indexes of one shard are read at one sequence number. A cached entry may lack buffered rows that an
 //! earlier search did not need, so it is searched only after a check with the search's own condition, never under a lease.
+//! The exception is in `stale_sets`, and is labelled.
+
+mod stale_sets;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cache::{BoundedCache, create_cache};
-use dunlin_core::limits::VIEW_TIMEOUT;
 use dunlin_core::{
     Epoch, Error, ErrorKind, HashMap, IndexUuid, MonotonicTime, Result, SegmentId, SequenceNumber,
     SessionToken, ShardId, TimeRange, Timestamp, format_error,
@@ -22,6 +24,7 @@ use dunlin_segment::{KeyFilter, Shortcut, prefetch_elements};
 use futures::future::{join_all, select_all};
 use parking_lot::Mutex;
 
+use self::stale_sets::run_until_fallback;
 use super::key_filters::{FilterSlot, KeyFilters};
 use super::{
     MINUTE, Resolved, SegmentList, Snapshot, SnapshotPart, StaleIndex, VIEW_SPANS, ViewCache,
@@ -66,9 +69,14 @@ struct ShardSet {
 /// The shard, a hash of its indexes, and the position of the view's span in `VIEW_SPANS`.
 type SetKey = (ShardId, u64, usize);
 
+#[derive(Clone)]
 struct CachedSet {
     view: Arc<ShardSet>,
     sequence: SequenceNumber,
+    /// The view has every row that satisfies it. `None` if it has every row.
+    condition: Option<Arc<KeyCondition>>,
+    /// When the owner had last confirmed the view.
+    check_time: MonotonicTime,
     use_time: MonotonicTime,
 }
 
@@ -134,6 +142,10 @@ struct SetShard {
     sequence: SequenceNumber,
     failure: Option<Error>,
     stale_age: Option<Duration>,
+    /// Whether `view` is a cached one, since the owner gave none.
+    is_fallback: bool,
+    /// See `SnapshotPart::may_lack_rows`.
+    may_lack_rows: bool,
 }
 
 impl SetShard {
@@ -153,6 +165,8 @@ pub struct SetCheck<'a> {
     pub requirement: ViewRequirement,
     pub condition: &'a KeyCondition,
     pub timeout: Duration,
+    /// For an owner that does not even answer an empty check. At most `VIEW_TIMEOUT`.
+    pub outage_timeout: Duration,
 }
 
 /// The views of one search.
@@ -209,6 +223,8 @@ impl ViewCache {
                 sequence: sequence.unwrap_or_default(),
                 failure: None,
                 stale_age: None,
+                is_fallback: false,
+                may_lack_rows: false,
             }
         };
         let shards =
@@ -289,7 +305,14 @@ impl ViewCache {
     }
 
     /// Returns whether any first values changed, or the positions in the search of the indexes that were deleted.
-    fn apply_set_view(&self, shard: &mut SetShard, update: ShardSetView) -> Result<Result<bool, Vec<u32>>> {
+    /// The check with `condition` was sent after `start_time`.
+    fn apply_set_view(
+        &self,
+        shard: &mut SetShard,
+        update: ShardSetView,
+        condition: &Arc<KeyCondition>,
+        start_time: MonotonicTime,
+    ) -> Result<Result<bool, Vec<u32>>> {
         let (base, index_count) =
             (shard.find_base().filter(|base| base.epoch == update.epoch), shard.indexes.len());
         let has_valid_positions = update.changes.is_sorted_by(|left, right| left.0 < right.0)
@@ -339,9 +362,14 @@ impl ViewCache {
         if !deleted.is_empty() {
             return Ok(Err(deleted));
         }
-        let use_time = self.environment.get_monotonic_time();
-        self.sets
-            .insert_set(shard.key, CachedSet { view: view.clone(), sequence: update.sequence, use_time });
+        let cached = CachedSet {
+            view: view.clone(),
+            sequence: update.sequence,
+            condition: update.omits_rows.then(|| condition.clone()),
+            check_time: start_time - update.stale_age.unwrap_or_default(),
+            use_time: self.environment.get_monotonic_time(),
+        };
+        self.sets.insert_set(shard.key, cached);
         (shard.view, shard.sequence) = (Some(view), update.sequence);
         Ok(Ok(has_new_values))
     }
@@ -390,7 +418,9 @@ impl ViewCache {
                 let is_outage = !self.checker.get_outage_duration(first_shard).is_zero();
                 let interval = if is_outage { OUTAGE_PROBE_INTERVAL } else { PROBE_INTERVAL };
                 self.environment.sleep(interval).await;
-                if let Err(error) = self.probe_shard(first_shard, check, VIEW_TIMEOUT - interval).await {
+                if let Err(error) =
+                    self.probe_shard(first_shard, check, check.outage_timeout.saturating_sub(interval)).await
+                {
                     return error;
                 }
             }
@@ -435,7 +465,7 @@ impl ViewCache {
         {
             self.environment.sleep(delay).await;
             let elapsed = self.environment.get_monotonic_time() - start_time;
-            let Some(timeout) = check.timeout.min(VIEW_TIMEOUT).checked_sub(elapsed) else {
+            let Some(timeout) = check.timeout.min(check.outage_timeout).checked_sub(elapsed) else {
                 return Err(format_error!(
                     Unavailable,
                     "no confirmed view for {} ms: {error}",
@@ -523,27 +553,35 @@ impl IndexSet<'_> {
             let owner = cluster.get_shard_owner(shard.key.0).map(|owner| owner.id);
             batches.entry((owner, shard.find_base().is_none().then_some(number))).or_default().push(number);
         }
-        let shards = &self.shards;
+        let set = &*self;
         let check_batch = async |numbers: Vec<usize>| {
-            let batch: Vec<_> = numbers.iter().map(|number| &shards[*number]).collect();
-            let results =
-                cache.send_set_check(&batch, check, start_time + check.timeout.min(CHECK_TIMEOUT)).await;
+            let batch: Vec<_> = numbers.iter().map(|number| &set.shards[*number]).collect();
+            let timers: Vec<_> = batch.iter().map(|shard| set.create_fallback_timer(shard, check)).collect();
+            let attempt = cache.send_set_check(&batch, check, start_time + check.timeout.min(CHECK_TIMEOUT));
+            let results = run_until_fallback(&timers, attempt).await;
             let results = results.unwrap_or_else(|error| vec![Err(error); batch.len()]);
-            let retries = batch
-                .iter()
-                .zip(results)
-                .map(|(shard, result)| cache.retry_set_check(shard, check, start_time, result));
+            let retries = batch.iter().zip(results).zip(timers.chunks(1)).map(|((shard, result), timer)| {
+                run_until_fallback(timer, cache.retry_set_check(shard, check, start_time, result))
+            });
             numbers.into_iter().zip(join_all(retries).await)
         };
+        let results = join_all(batches.into_values().map(check_batch)).await;
+        let condition = Arc::new(check.condition.clone());
         let mut stale_indexes = Vec::new();
-        for (number, result) in join_all(batches.into_values().map(check_batch)).await.into_iter().flatten() {
+        for (number, result) in results.into_iter().flatten() {
             let shard = &mut self.shards[number];
             let is_large = result.as_ref().is_ok_and(|view| view.changes.len() > 256);
             (shard.failure, shard.stale_age) = (None, result.as_ref().ok().and_then(|view| view.stale_age));
-            match result.and_then(|view| cache.apply_set_view(shard, view)) {
+            (shard.is_fallback, shard.may_lack_rows) = (false, false);
+            match result.and_then(|view| cache.apply_set_view(shard, view, &condition, start_time)) {
                 Ok(Ok(has_new_values)) => has_new_kinds |= has_new_values,
                 Ok(Err(deleted)) => stale_indexes
                     .extend(deleted.into_iter().map(|index| StaleIndex { index, current_version: None })),
+                Err(error)
+                    if error.kind.is_transient() && cache.use_cached_set(shard, self.indexes, check) =>
+                {
+                    has_new_kinds = true
+                }
                 Err(error) => {
                     has_new_kinds |= shard.view.take().is_some();
                     (shard.sequence, shard.failure) = (SequenceNumber(0), Some(error));
@@ -575,7 +613,13 @@ impl IndexSet<'_> {
         let (mut selected, mut missing, mut candidates) = (Vec::new(), Vec::new(), Vec::new());
         for shard in &self.shards {
             pair_count += shard.positions.len() as u32;
-            snapshot.sequences.advance_shard(shard.key.0, shard.sequence);
+            if shard.is_fallback {
+                for index in shard.indexes.iter() {
+                    snapshot.sequences.advance_index(shard.key.0, *index, shard.sequence);
+                }
+            } else {
+                snapshot.sequences.advance_shard(shard.key.0, shard.sequence);
+            }
             if let Some(error) = &shard.failure {
                 snapshot.parts.extend(
                     shard
@@ -626,6 +670,7 @@ impl IndexSet<'_> {
                 let create_part = |entries: &mut Vec<_>| SnapshotPart {
                     selected: Some(entries.drain(..).collect()),
                     stale_age: shard.stale_age,
+                    may_lack_rows: shard.may_lack_rows,
                     ..SnapshotPart::new(index, shard.key.0, part.segments.clone(), part.first_values.clone())
                 };
                 if !selected.is_empty() || shard.stale_age.is_some() {

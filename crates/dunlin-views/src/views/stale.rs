@@ -6,10 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dunlin_core::{Error, SequenceNumber, SessionToken, ShardId, Timestamp, format_error};
+use dunlin_core::{Error, SequenceNumber, SessionToken, ShardId, format_error};
 use dunlin_protocol::{IndexMetadata, ViewRequirement};
 
-use super::{CachedView, SnapshotPart, SnapshotRequest, VIEW_SPANS, ViewCache, quantize_start_time};
+use super::{CachedView, SnapshotPart, SnapshotRequest, VIEW_SPANS, ViewCache};
 
 /// How long a search that has a cached view of each index waits for the owner's newer one. It outlasts a failover.
 const OWNER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -40,17 +40,20 @@ impl ViewCache {
         index: &IndexMetadata,
         request: &SnapshotRequest<'_>,
     ) -> Option<CachedView> {
-        let now = self.environment.get_wall_time();
-        // The start time of a span's view changes every quarter of the span.
-        let times = VIEW_SPANS.into_iter().flat_map(|span| [now, now - span / 4].map(|time| (time, span)));
-        let start_times = times.map(|(time, span)| quantize_start_time(time - span, time, index.uuid));
-        (start_times.chain([Timestamp::MIN]).filter(|start_time| *start_time <= request.start_time))
-            .filter_map(|start_time| self.views.peek(&(shard, index.uuid, start_time)))
+        (0..=VIEW_SPANS.len())
+            .filter_map(|span_number| self.views.get(&(shard, index.uuid, span_number)))
+            .filter(|view| view.start_time <= request.start_time)
             .max_by_key(|view| (view.sequence, view.check_time))
             .filter(|view| {
                 view.sequence >= request.session.get_index_sequence(shard, index.uuid)
                     && view.metadata_version <= index.version
             })
+    }
+
+    /// How long a search that has cached views of `shard` waits for its owner.
+    pub(super) fn get_owner_timeout(&self, shard: ShardId) -> Duration {
+        let is_outage = self.checker.get_outage_duration(shard) >= OWNER_TIMEOUT;
+        if is_outage { OUTAGE_OWNER_TIMEOUT } else { OWNER_TIMEOUT }
     }
 
     /// Completes, with the cause, when the search should use cached views instead of waiting for the owner.
@@ -60,8 +63,7 @@ impl ViewCache {
         indexes: &[u32],
         request: &SnapshotRequest<'_>,
     ) -> Error {
-        let is_outage = self.checker.get_outage_duration(shard) >= OWNER_TIMEOUT;
-        let timeout = if is_outage { OUTAGE_OWNER_TIMEOUT } else { OWNER_TIMEOUT };
+        let timeout = self.get_owner_timeout(shard);
         let start_time = self.environment.get_monotonic_time();
         self.environment.sleep(timeout).await;
         let is_cached =

@@ -91,11 +91,22 @@ async fn only_searches_that_opt_in_get_stale_results() {
         (&stale_key, "GET /logs-0/_search?scroll=1m&allow_stale_results=true"),
         (&stale_key, "POST /logs-0/_pit?keep_alive=1m&allow_stale_results=true"),
         (&administrator, "GET /logs-0/_count"),
+        (&administrator, "GET /logs-*/_count"),
     ];
     let check_refusal = async |(client, request_line): (&Client, &str)| {
         client.assert_error(request_line, "", 503, "unavailable").await
     };
     futures::future::join_all(refused_requests.map(check_refusal)).await;
+
+    // An expression that no cache has waits for a slow owner.
+    let indexer = &cluster.list_processes("indexer")[0];
+    indexer.send_signal(Signal::STOP);
+    let resume_indexer = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        indexer.send_signal(Signal::CONT);
+    };
+    let count = administrator.fetch_json("GET /log*/_count?allow_stale_results=true", "");
+    assert_eq!(tokio::join!(count, resume_indexer).0["count"], 6);
 
     // The searchers' caches answer when the owner of every shard does not.
     cluster.list_processes("indexer")[0].send_signal(Signal::STOP);

@@ -1,6 +1,7 @@
 //! `_async_search`. The node that receives a search holds it, and its id names that node. See `journal/async-search.md`.
 //!
 //! Invariants: an id is valid only for the API key that submitted it. A response that may lack anything has `is_partial`.
+//! A stored result is returned only while all its hits exist.
 
 mod execution;
 mod registry;
@@ -8,13 +9,15 @@ mod registry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dunlin_cluster::Address;
 use dunlin_core::codec::RecordFormat;
 use dunlin_core::limits::MAX_SEARCH_DURATION;
 use dunlin_core::{
     ErrorKind, NodeId, Result, convert_to_milliseconds, format_error, get_request_identity, run_with_identity,
 };
 use dunlin_dsl::json::JsonWriter;
-use dunlin_protocol::Rpc;
+use dunlin_protocol::{GetOptions, Rpc};
+use dunlin_router::{GetItem, GetResult};
 use http::StatusCode;
 use tokio::sync::oneshot;
 
@@ -25,7 +28,7 @@ use crate::transport::detached::DetachedRequest;
 use crate::transport::response::{create_validation_error, get_error_status, write_error_member};
 use crate::transport::{Reply, Request};
 
-const ID_FORMAT: RecordFormat = RecordFormat { name: "async search id", magic: *b"DLAS", version: 1 };
+const ID_FORMAT: RecordFormat = RecordFormat { name: "async search id", magic: *b"DLAS", version: 2 };
 const DEFAULT_SUBMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A longer `wait_for_completion_timeout` is cut to it.
 const MAX_WAIT_TIMEOUT: Duration = Duration::from_secs(600);
@@ -34,6 +37,8 @@ const DEFAULT_KEEP_ALIVE: Duration = MAX_SEARCH_DURATION;
 /// A longer `keep_alive` is cut to it, since clients send Elasticsearch's default of 5 days.
 const MAX_KEEP_ALIVE: Duration = Duration::from_secs(24 * 3_600);
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The id in the state, in the get and in its message, and the result.
+const BYTES_PER_CHECKED_HIT: usize = 512;
 
 /// Removes a search whose client has not received its id.
 struct SubmissionGuard<'a> {
@@ -68,19 +73,23 @@ async fn call_holder<R: Rpc>(
 ) -> Result<R::Response> {
     request.admit_search()?;
     let id = request.api.token_signer.decode_token(ID_FORMAT, request.principal, request.get_name());
-    let (holder, search_number): (NodeId, u64) = id.map_err(|error| {
-        if error.kind == ErrorKind::SearchContextMissing { create_missing_error() } else { error }
+    let (holder, address, search_number): (NodeId, Address, u64) = id.map_err(|error| match error.kind {
+        // The node that issued an id of another version has stopped.
+        ErrorKind::SearchContextMissing | ErrorKind::Unsupported => create_missing_error(),
+        _ => error,
     })?;
-    let membership = &request.api.membership;
-    let address = match membership.get_state().get_member(holder) {
-        Some(member) => member.rpc_address.clone(),
-        None if holder == membership.get_node_id() => membership.get_rpc_client().get_local_address().clone(),
-        None => return Err(create_missing_error()),
-    };
-    membership
-        .get_rpc_client()
-        .call(&address, &create_call(search_number), wait_timeout + HOLDER_TIMEOUT)
-        .await
+    let (membership, call) = (&request.api.membership, create_call(search_number));
+    let client = membership.get_rpc_client();
+    // A node that is no member may only be paused, or cut off from the leader.
+    match client.call(&address, &call, wait_timeout + HOLDER_TIMEOUT).await {
+        Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown) => {
+            let has_stopped = membership.get_state().get_member(holder).is_none()
+                && (!request.api.get_clients()?.search.may_rejoin(holder)
+                    || client.has_process_ended(&address).await);
+            Err(if has_stopped { create_missing_error() } else { error })
+        }
+        result => result,
+    }
 }
 
 /// Writes the members that the result and the status share, without the closing brace.
@@ -178,11 +187,33 @@ pub(crate) async fn serve_submission(request: &Request<'_>) -> Result<Reply> {
     if state.completion_time.is_some() && !keeps_result {
         return state.error.clone().map_or_else(|| create_result_reply(request, None, &state), Err);
     }
-    let id = (request.api.membership.get_node_id(), search_number);
+    let membership = &request.api.membership;
+    let id = (membership.get_node_id(), membership.get_rpc_client().get_local_address(), search_number);
     let id = request.api.token_signer.encode_token(ID_FORMAT, request.principal, &id)?;
     let reply = create_result_reply(request, Some(&id), &state)?;
     std::mem::forget(guard);
     Ok(reply)
+}
+
+async fn has_deleted_hit(request: &Request<'_>, state: &SearchState) -> Result<bool> {
+    let router = &request.api.get_clients()?.router;
+    let options = GetOptions { tenant: request.get_tenant(), omits_sources: true, max_source_bytes: None };
+    let mut items = (state.hit_ids.iter())
+        .flat_map(|(name, ids)| ids.iter().map(|id| GetItem { target: name.clone(), id: id.clone() }))
+        .collect::<Vec<_>>();
+    let _memory = request.reserve_memory(items.len() * BYTES_PER_CHECKED_HIT)?;
+    while !items.is_empty() {
+        let results = router.get_leading_documents(&items, options).await.items;
+        items.drain(..results.len());
+        for result in results {
+            match result {
+                Ok(GetResult { document: Some(_), .. }) => {}
+                Err(error) if error.kind != ErrorKind::IndexNotFound => return Err(error),
+                _ => return Ok(true),
+            }
+        }
+    }
+    Ok(false)
 }
 
 pub(crate) async fn serve_result(request: &Request<'_>) -> Result<Reply> {
@@ -197,6 +228,14 @@ pub(crate) async fn serve_result(request: &Request<'_>) -> Result<Reply> {
             InvalidArgument,
             "[typed_keys] must be {}, as it was when the search was submitted",
             state.has_typed_keys
+        ));
+    }
+    if Box::pin(has_deleted_hit(request, &state)).await? {
+        // After a failure, the next poll repeats this.
+        let _ = Box::pin(serve_deletion(request)).await;
+        return Err(format_error!(
+            NotFound,
+            "the async search was discarded because one of its hits was deleted"
         ));
     }
     create_result_reply(request, request.name, &state)

@@ -73,10 +73,12 @@ impl Views {
         now: MonotonicTime,
     ) -> Result<ShardSetView, PendingWork> {
         let known_numbers = request.known_versions.as_ref().filter(|(epoch, _)| *epoch == self.epoch);
-        let (mut work, mut changed) = (PendingWork::default(), Vec::new());
+        let (mut work, mut changed, mut omits_rows) = (PendingWork::default(), Vec::new(), false);
         for (position, &index) in request.indexes.iter().enumerate() {
             let known_number = known_numbers.and_then(|(_, numbers)| numbers.get(position)).copied();
             let list = self.lists.get(&index);
+            omits_rows |=
+                list.and_then(|list| list.first_unrefreshed).is_some_and(|first| first <= self.sequence);
             match list.map_or(Some(false), |list| list.affects_search(self.sequence, condition)) {
                 None => work.unknown_indexes.push(index),
                 Some(true) => work.stale_indexes.push(index),
@@ -104,7 +106,7 @@ impl Views {
             )
         };
         let changes = changed.into_iter().map(create_change).collect();
-        Ok(ShardSetView { epoch: self.epoch, sequence: self.sequence, changes, stale_age: None })
+        Ok(ShardSetView { epoch: self.epoch, sequence: self.sequence, changes, omits_rows, stale_age: None })
     }
 
     /// Makes the advances of the next seconds build the segments of `indexes` before they publish their rows.
