@@ -10,6 +10,7 @@ use super::clock::{MAX_RECONNECTION_DURATION, ObservationClock};
 use super::heartbeats::{HeartbeatHistory, MAX_STEADY_TIMEOUT, MAX_TIMEOUT};
 use super::links::LinkFailures;
 use super::outliers::OutlierHistory;
+use super::silence::{FREQUENT_STALL_COUNT, MAX_STALL_DURATION};
 use super::store_access::{SharedStoreFailures, StoreObservations};
 use super::{Decision, FAILURE_RETENTION, Health, SAMPLE_INTERVAL, compute_backoff};
 use crate::coordinator::connectivity::UnreachedMember;
@@ -103,6 +104,8 @@ pub struct Observations {
     pub(super) takeover_time: MonotonicTime,
     /// The last return of an indexer that was removed while it was merely busy.
     pub(super) false_failover_time: Option<MonotonicTime>,
+    /// The last indexers that resumed after a stall, newest first, with that time. No two of the stalls overlap.
+    pub(super) stalls: VecDeque<(NodeId, MonotonicTime)>,
     /// The last removal of a searcher that was not draining, or start of a searcher's quarantine.
     pub(super) searcher_loss_time: MonotonicTime,
     /// The last pause of an indexer that ended within its raised timeout.
@@ -129,6 +132,7 @@ impl Observations {
             shared_gap: Duration::ZERO,
             takeover_time: MonotonicTime::default(),
             false_failover_time: None,
+            stalls: VecDeque::new(),
             searcher_loss_time: MonotonicTime::default(),
             short_pause_time: None,
             probe_round: Default::default(),
@@ -258,6 +262,7 @@ impl Observations {
         }
         self.detect_short_pause(member.id, now);
         self.detect_false_failover(member.id, now);
+        self.detect_stall(member.id, now);
         let row = self.add_member(&member, now);
         // A relay's batches delay heartbeats.
         let is_direct = std::mem::replace(&mut row.relay, relay).or(relay).is_none();
@@ -302,10 +307,18 @@ impl Observations {
         self.members.entry(id).and_modify(|row| row.heartbeats.record_ping_response(now - send_time, now));
     }
 
+    /// Also of an indexer that has failed.
+    fn find_indexer_history(&self, id: NodeId) -> Option<&HeartbeatHistory> {
+        let failed_workers = self.failed_workers.iter().map(|(worker, history)| (worker, history));
+        let mut rows =
+            self.members.get(&id).map(|row| (&row.member, &row.heartbeats)).into_iter().chain(failed_workers);
+        rows.find(|(member, _)| member.id == id)
+            .filter(|(member, _)| member.role == Role::Indexer)
+            .map(|row| row.1)
+    }
+
     fn detect_short_pause(&mut self, id: NodeId, now: MonotonicTime) {
-        let find_failed_worker =
-            || self.failed_workers.iter().find(|worker| worker.0.id == id).map(|worker| &worker.1);
-        if let Some(history) = self.members.get(&id).map(|row| &row.heartbeats).or_else(find_failed_worker)
+        if let Some(history) = self.find_indexer_history(id)
             && history.measure_pause(now) > MAX_STEADY_TIMEOUT
             && now - history.arrival_time <= self.compute_indexer_timeout(history)
         {
@@ -314,10 +327,23 @@ impl Observations {
     }
 
     fn detect_false_failover(&mut self, id: NodeId, now: MonotonicTime) {
-        if self.failed_workers.iter().any(|(worker, history)| {
-            worker.id == id && history.was_removed_under_load && now - history.arrival_time <= 2 * MAX_TIMEOUT
-        }) {
+        if let Some(history) = self.find_indexer_history(id).filter(|_| !self.members.contains_key(&id))
+            && history.was_removed_under_load
+            && now - history.arrival_time <= 2 * MAX_TIMEOUT
+        {
             self.false_failover_time = Some(now);
+        }
+    }
+
+    /// One indexer's repeated stalls, and one stall of many indexers, count once.
+    fn detect_stall(&mut self, id: NodeId, now: MonotonicTime) {
+        if let Some(history) = self.find_indexer_history(id).filter(|history| history.has_heartbeat)
+            && (MAX_STEADY_TIMEOUT..MAX_STALL_DURATION)
+                .contains(&(self.clock.compute_time(now) - history.observed_time))
+            && self.stalls.front().is_none_or(|&(last_id, time)| last_id != id && time < history.arrival_time)
+        {
+            self.stalls.push_front((id, now));
+            self.stalls.truncate(FREQUENT_STALL_COUNT);
         }
     }
 

@@ -28,6 +28,10 @@ const SUSPICION_FRACTION: f64 = 0.42;
 const TAKEOVER_PERIOD: Duration = Duration::from_secs(8);
 /// For this long after the return of an indexer that was removed under load, others under load get `MAX_TIMEOUT`.
 const CASCADE_PERIOD: Duration = Duration::from_secs(60);
+/// An indexer that resumes this soon would have served its shards about as early as its successors.
+pub(super) const MAX_STALL_DURATION: Duration = Duration::from_secs(4);
+/// With this many such stalls within `CASCADE_PERIOD`, the next silence is probably another, so the timeout outlasts it.
+pub(super) const FREQUENT_STALL_COUNT: usize = 3;
 /// When this many members outside the failed zone are silent, and over one in this many, congestion is likelier than
 /// failure. Removing them would add updates and snapshots to it, so they get `MAX_TIMEOUT`.
 const MASS_SILENCE_RATIO: usize = 20;
@@ -47,10 +51,12 @@ impl Observations {
     }
 
     pub(super) fn compute_min_timeout(&self, history: &HeartbeatHistory) -> Duration {
-        let may_cascade =
-            self.false_failover_time.is_some_and(|time| self.get_tick_time() - time < CASCADE_PERIOD);
-        if may_cascade && self.is_under_load(history) {
+        let is_recent = |time: MonotonicTime| self.get_tick_time() - time < CASCADE_PERIOD;
+        if self.false_failover_time.is_some_and(is_recent) && self.is_under_load(history) {
             return MAX_TIMEOUT;
+        }
+        if self.stalls.get(FREQUENT_STALL_COUNT - 1).is_some_and(|&(_, time)| is_recent(time)) {
+            return MAX_STALL_DURATION;
         }
         Role::Indexer.get_silence_timeout() * (1 + u32::from(is_taking_over(history, self.takeover_time)))
     }

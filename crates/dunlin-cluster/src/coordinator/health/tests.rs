@@ -414,3 +414,36 @@ fn return_of_a_busy_indexer_raises_the_timeout_of_its_successors_for_a_minute() 
         assert_eq!(timeout_millis < 3_000, expects_short_timeout, "{timeout_millis} ms at {cpu_utilization}");
     }
 }
+
+#[test]
+fn indexers_that_stall_in_turn_keep_their_shards_from_the_fourth_stall_on() {
+    let stall_in_turn = |get_index: fn(usize) -> usize| {
+        let mut model = Model::create_tier(Role::Indexer, 6, 0.3);
+        for number in 0..12 {
+            model.run_for(10_000, is_on_time);
+            model.run_for(2_600, |index, millis| index != get_index(number) && is_on_time(index, millis));
+        }
+        model.run_for(10_000, is_on_time);
+        model
+    };
+    let mut model = stall_in_turn(|number| number % 6);
+    assert_eq!(model.removed_indexes, [0, 1, 2]);
+    model.run_for(30_000, is_on_time);
+    assert!(model.measure_timeout(1) <= 1_250);
+    assert!(stall_in_turn(|_| 5).measure_timeout(1) <= 1_250);
+}
+
+#[test]
+fn short_packet_loss_quarantines_a_zone_only_if_the_others_have_the_cpu() {
+    for (cpu_utilization, loss_millis, is_quarantined) in
+        [(0.6, 2_000, true), (0.7, 2_000, false), (0.7, 5_000, true)]
+    {
+        let mut model = Model::create_zones();
+        model.requests.iter_mut().for_each(|request| request.cpu_utilization = cpu_utilization);
+        model.run_for(1_000, is_on_time);
+        model.run_for(loss_millis, |index, millis| {
+            millis.is_multiple_of(if index % 3 == 0 { 800 } else { 200 })
+        });
+        assert_eq!(model.state.failed_zone.is_some(), is_quarantined, "{cpu_utilization}, {loss_millis} ms");
+    }
+}

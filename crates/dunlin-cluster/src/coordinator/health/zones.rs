@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::clock::ObservedTime;
 use super::outliers::MAX_IDLE_LAG_SECONDS;
+use super::silence::MAX_STALL_DURATION;
 use super::{Decision, Health, MemberObservations, Observations, compute_backoff, compute_outlier_limit};
 use crate::coordinator::connectivity::list_direct_members;
 use crate::{ClusterState, QuarantineCause, Role, Zone};
@@ -42,16 +43,24 @@ impl ZoneSample {
     }
 
     /// Ignores the earliest start and the latest end, which may be of a member with a fault of its own.
-    fn has_timed_out(&self) -> bool {
+    fn has_timed_out(&self, timeout: Duration) -> bool {
         let (mut start_times, mut end_times): (Vec<_>, Vec<_>) =
             self.list_late_periods().map(|period| (period.start, period.end)).unzip();
         start_times.sort_unstable();
         end_times.sort_unstable();
         let period = start_times.get(1).zip(end_times.iter().nth_back(1));
-        period.is_some_and(|(start_time, end_time)| {
-            *end_time - *start_time > Role::Indexer.get_silence_timeout()
-        })
+        period.is_some_and(|(start_time, end_time)| *end_time - *start_time > timeout)
     }
+}
+
+/// A short loss of packets costs less than a quarantine that overloads the other zones.
+fn compute_zone_timeout(observations: &Observations, zone: &Zone) -> Duration {
+    let has_capacity = [Role::Indexer, Role::Searcher].into_iter().all(|role| {
+        let rows = observations.list_role(role).filter(|row| row.member.is_ready());
+        let other_count = rows.clone().filter(|row| row.member.zone != *zone).count();
+        rows.map(|row| row.cpu_utilization).sum::<f32>() <= other_count as f32
+    });
+    if has_capacity { Role::Indexer.get_silence_timeout() } else { MAX_STALL_DURATION }
 }
 
 /// Whether the other zones have as many working members of each role as `zone` has.
@@ -110,8 +119,9 @@ pub(super) fn decide_zone_failure<'a>(
         observations.members.values().any(is_in_backoff) && is_within_budget(observations, zone)
     });
     let can_decide = observations.clock.is_running() && observations.is_record_fresh();
-    let observed_zone =
-        late_zone.filter(|(_, sample)| can_decide && sample.has_timed_out()).map(|(zone, _)| *zone);
+    let observed_zone = late_zone
+        .filter(|(zone, sample)| can_decide && sample.has_timed_out(compute_zone_timeout(observations, zone)))
+        .map(|(zone, _)| *zone);
     let Some(zone) = previous_zone.or(observed_zone) else { return late_zone.map(|(zone, _)| *zone) };
     for row in observations
         .members
