@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use dunlin_cluster::MemberStatus;
 use dunlin_core::{ErrorKind, NodeId, ShardId};
-use dunlin_query::SearchRequest;
-use dunlin_searcher::SearchCall;
+use dunlin_query::{BoolQuery, Query, SortKey};
 use dunlin_searcher::SearcherConfig;
 use futures::future::join_all;
 
@@ -309,23 +308,26 @@ async fn partial_result_counts_no_run_whose_hits_it_lacks() {
         for _ in 0..12 {
             cluster.add_segment(&index, 1, 20_000, Residence::StoreOnly).await;
         }
-        let mut call = create_partial_call(&[&index]);
-        call.options.hit_content = dunlin_searcher::HitContent::Metadata;
-        call.request.sort[0].key = dunlin_query::SortKey::Field("trace.keyword".to_owned());
-        for _ in 0..5 {
-            cluster
-                .client
-                .search(SearchCall {
-                    request: SearchRequest { size: 0, ..call.request.clone() },
-                    ..call.clone()
-                })
-                .await
-                .unwrap();
-            cluster.sleep_millis(1_000).await;
+        // Each query is new, so the run gets indexes, and no result is cached.
+        let create_new_call = |number: u32| {
+            let mut call = create_partial_call(&[&index]);
+            let must_not = vec![create_term_query("level", &format!("level{number}"))];
+            call.request.add_filter(&Query::Bool(BoolQuery { must_not, ..BoolQuery::default() }));
+            call
+        };
+        for number in 0..30 {
+            let mut call = create_new_call(number);
+            call.request.size = 0;
+            cluster.client.search(call).await.unwrap();
+            cluster.sleep_millis(100).await;
         }
         cluster.backend.set_outage(true);
-        call.options.timeout = timeout;
+        let (mut call, run_count) =
+            (create_new_call(30), cluster.sum_statuses(|status| status.executed_run_count));
+        call.request.sort[0].key = SortKey::Field("trace.keyword".to_owned());
+        (call.options.hit_content, call.options.timeout) = (dunlin_searcher::HitContent::Metadata, timeout);
         let response = cluster.client.search(call).await.unwrap();
+        assert!(cluster.sum_statuses(|status| status.executed_run_count) > run_count);
         assert!(response.timed_out || !response.failures.is_empty());
         let (total, hits) = (response.result.total.unwrap().value, response.result.hits);
         assert_eq!(hits.len(), HIT_COUNT.min(total as usize), "the total is {total} with {timeout:?}");

@@ -95,7 +95,7 @@ async fn cached_view_outlasts_a_long_outage_of_its_owner() {
 async fn stale_search_of_a_set_uses_the_cached_views_of_a_silent_owner() {
     // The partitions of the smaller set depend on the owner.
     for (index_count, is_recent) in [(70, true), (140, true), (70, false)] {
-        let mut cluster = TestCluster::start(8, SearcherConfig::default()).await;
+        let mut cluster = TestCluster::start(30, SearcherConfig::default()).await;
         let indexes = create_set(&mut cluster, index_count).await;
         let indexes = Vec::from_iter(&indexes);
         let mut call = if is_recent { create_recent_call(&cluster, &indexes) } else { create_call(&indexes) };
@@ -153,7 +153,7 @@ async fn token_of_a_connection_hides_no_cached_view() {
 
 #[tokio::test(start_paused = true)]
 async fn load_returns_to_the_owner_while_the_store_is_down() {
-    let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;
+    let mut cluster = TestCluster::start(1, SearcherConfig::default()).await;
     let index = create_index(1, &[1]);
     cluster.add_segment(&index, 1, 70, Residence::OwnerAndStore).await;
     let declined_segments = std::mem::take(&mut cluster.owner.lock().cached_segments);
