@@ -16,5 +16,4 @@ three ranks, and exceptions for flattened names and collectors. Over ten entries
 - No rule is exact, so both clients show the fields and can change them.
 
 **Cost.** A look-up of the line and two searches for the sample, but one round trip. A request counts once against `searches_per_second`: counting its six or more
-searches would refuse every request of a key with a lower rate. A container's id now counts beside its name, so its lines from before a restart are hidden until that field is removed.
-A writer in `event.pod` has to be selected.
+searches would refuse every request of a key with a lower rate.

@@ -5,4 +5,4 @@
 - **Cause.** Each bucket of 5 s was read by its own search.
 - **Fix.** One search reads consecutive changed buckets with up to 1,000 lines. If they exceed a page, each is read as before, which keeps the order. The same lines took 0.15 s (one run each).
 - **Cost.** A batch of very large lines is requested twice. Each search still evaluates the query on the whole range.
-- **Test.** `batches_consecutive_changed_buckets` in `crates/dunlin/src/tail.rs`.
+- **Test.** `batches_consecutive_changed_buckets` in `crates/dunlin/src/tail/mod.rs`.

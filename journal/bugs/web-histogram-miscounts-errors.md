@@ -6,5 +6,5 @@
 - **Also.** Numeric levels, such as pino's 50, were never errors.
 - **Fix.** A `filters` aggregation counts lines. Its queries and the colour of a line come from one table in `levels.js`. A `regexp` on `.keyword` reads a value of any type.
 - **Wrong guess.** That alone gave 0 errors for an alias of a `long`, which has no `.keyword`. A lenient query on the bare field covers it.
-- **Limit.** The scales of numeric levels conflict: 40 is a warning in pino and an error in Python. The table follows pino, since Python's loggers write the name in `level`.
-- **Tests.** `web_histogram_miscounts_errors.py`, `test_counts_numeric_levels`.
+- **Limit.** The scales of numeric levels conflict: 40 is a warning in pino and an error in Python. The table follows pino. Python's `levelname` takes precedence over `level`, so only a bare 40 from Python is a warning.
+- **Tests.** `web_histogram_miscounts_errors.py`, `test_counts_numeric_levels`, `test_counts_the_levels_of_python`.

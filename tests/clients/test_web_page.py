@@ -9,14 +9,16 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import Any
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import pytest
 from conftest import DUNLIN_BINARY, start_cluster
-from playwright.sync_api import APIRequestContext, Page, Playwright, Route, expect, sync_playwright
+from playwright.sync_api import APIRequestContext, Browser, Page, Playwright, Route, expect, sync_playwright
 
 SECRET = "a cluster secret for the web page"
 TIMEOUT_MS = 60_000
+# The browser resolves it to 127.0.0.1, but does not treat it as a secure origin.
+INSECURE_HOST = "dunlin.test"
 MARKUP = '<img src=x onerror="alert(1)"><script>alert(2)</script> &amp;'
 # Line N is N minutes after START_TIME. Every tenth line is an error.
 LINE_COUNT = 120
@@ -38,6 +40,14 @@ class SecuredCluster:
     def write_lines(self, index: str, lines: Iterable[object]) -> None:
         body = "".join(f'{{"create":{{}}}}\n{json.dumps(line)}\n' for line in lines)
         assert not self.post_json(f"/{index}/_bulk?refresh=true", body)["errors"]
+
+    def create_index(self, index: str, properties: dict[str, object]) -> None:
+        assert self.administrator.put(f"{self.url}/{index}", data={"mappings": {"properties": properties}}).ok
+
+    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        command = [str(DUNLIN_BINARY), *arguments, "--url", self.url]
+        environment = {"DUNLIN_CLUSTER_SECRET": SECRET}
+        return subprocess.run(command, env=environment, capture_output=True, text=True, check=True)
 
     def set_store_outage(self, outage: bool) -> None:
         url = self.store_url.removesuffix("/dunlin") + "/_admin/faults"
@@ -61,6 +71,7 @@ def secured(playwright: Playwright, tmp_path_factory: pytest.TempPathFactory) ->
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("DUNLIN_CLUSTER_SECRET", SECRET)
         patch.setenv("DUNLIN_PROFILE", "none")
+        patch.setenv("DUNLIN_STALE_KEY_GRACE_SECONDS", "600")
         with start_cluster(tmp_path_factory.mktemp("web")) as started_cluster:
             administrator = playwright.request.new_context(
                 extra_http_headers={"Authorization": f"Bearer {SECRET}"}, timeout=TIMEOUT_MS
@@ -70,13 +81,20 @@ def secured(playwright: Playwright, tmp_path_factory: pytest.TempPathFactory) ->
             yield cluster
 
 
-@pytest.fixture
-def page(playwright: Playwright) -> Iterator[Page]:
-    """Fails the test after an exception, a dialog or a violation of the Content-Security-Policy."""
+@pytest.fixture(scope="module")
+def browser(playwright: Playwright) -> Iterator[Browser]:
     executable = shutil.which("chromium")
     assert executable, "chromium is not on PATH"
-    with playwright.chromium.launch(executable_path=executable) as browser:
-        page = browser.new_page(timezone_id="Asia/Kolkata")
+    arguments = ["--no-proxy-server", f"--host-resolver-rules=MAP {INSECURE_HOST} 127.0.0.1"]
+    with playwright.chromium.launch(executable_path=executable, args=arguments) as instance:
+        yield instance
+
+
+@pytest.fixture
+def page(browser: Browser) -> Iterator[Page]:
+    """Fails the test after an exception, a dialog or a violation of the Content-Security-Policy."""
+    with browser.new_context(timezone_id="Asia/Kolkata") as context:
+        page = context.new_page()
         page.set_default_timeout(TIMEOUT_MS)
         errors: list[str] = []
         page.on("pageerror", lambda error: errors.append(error.message))
@@ -555,9 +573,7 @@ def test_page_and_terminal_explain_an_empty_result(
 ) -> None:
     sign_in(page, f"{secured.url}/_ui#index=shop-web&{TIME_RANGE}&q={quote(query)}")
     expect_line_count(page, 0)
-    command = [str(DUNLIN_BINARY), "search", "--url", secured.url, "--index", "shop-web", query]
-    environment = {"DUNLIN_CLUSTER_SECRET": SECRET}
-    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=True)
+    result = secured.run_command("search", "--index", "shop-web", query)
     for text in [page.locator("#hints").inner_text(), result.stderr.removesuffix("0 of 0 matching lines\n")]:
         assert hint in text if hint else text == ""
 
@@ -568,6 +584,9 @@ def test_page_and_terminal_offer_stale_results(secured: SecuredCluster, page: Pa
         environment = {"DUNLIN_CLUSTER_SECRET": SECRET, "DUNLIN_RETRY_SECONDS": "0"}
         return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
 
+    roles = {"shop": {"indices": [{"names": ["shop-web"], "privileges": ["read"]}]}}
+    key = {"name": "stale", "role_descriptors": roles, "allow_stale_results": True}
+    key_flag = f"--api-key={secured.post_json('/_security/api_key', key)['encoded']}"
     sign_in(page, f"{secured.url}/_ui#index=shop-web&live=true&{TIME_RANGE}")
     expect_line_count(page, LINE_COUNT)
     secured.set_store_outage(True)
@@ -578,7 +597,282 @@ def test_page_and_terminal_offer_stale_results(secured: SecuredCluster, page: Pa
         assert "hint: --allow-stale" in run_search().stderr
         result = run_search("--allow-stale")
         assert len(result.stdout.splitlines()) == 100 and "the result is stale" in result.stderr
+        assert "warning: the result is" in run_search(key_flag).stderr
+        result = run_search(key_flag, "--all")
+        assert (result.returncode, result.stdout) == (1, "") and "--allow-stale" not in result.stderr
+        page.locator(".line summary").nth(9).click()
+        page.get_by_role("button", name="Show surrounding lines").click()
+        expect(page.get_by_role("alert")).to_contain_text(re.compile("HTTP 503.*Stale result"))
+        page.locator("#lines").get_by_label("Only level.keyword: ERROR").click()
+        expect(page.locator("#summary strong")).to_have_text("At least 12 lines")
+        page.get_by_label("Remove the filter").click()
     finally:
         secured.set_store_outage(False)
     expect_line_count(page, LINE_COUNT)
     expect(page.get_by_role("alert")).to_be_hidden()
+
+
+def format_past_time(seconds: float) -> str:
+    return (datetime.now(UTC) - timedelta(seconds=seconds)).isoformat()
+
+
+def open_view(secured: SecuredCluster, page: Page, **parameters: str) -> None:
+    """Returns once a new document shows the result."""
+    url = f"{secured.url}/_ui#{urlencode(parameters)}"
+    if page.url == "about:blank":
+        sign_in(page, url)
+    else:
+        page.goto("about:blank")
+        page.goto(url)
+    page.locator("#summary strong").wait_for()
+
+
+def list_table_cells(page: Page) -> list[str]:
+    page.locator("#analysis table").wait_for()
+    return page.locator("#analysis td").all_text_contents()
+
+
+@pytest.mark.parametrize("index", ["category-ecs", "category-bare", "category-*"])
+def test_each_pattern_opens_exactly_its_lines(secured: SecuredCluster, page: Page, index: str) -> None:
+    messages: list[object] = ["upstream connection failed", "upstream connection failed, retrying attempt 2"]
+    messages += ["failed connection upstream", "Upstream connection failed", "500 502 503", 404, "", None]
+    messages += [["two", "values"], MARKUP, 'a "quoted" \\ `name` & a.b@c #d', "word " * 300]
+    lines = [{"message": message, "log": {"level": "info"}} for message in messages * 2]
+    lines += [{"message": "", "msg": "upstream connection failed"}, {"error": "upstream connection failed"}]
+    lines_by_index: dict[str, list[Any]] = {"category-ecs": lines, "category-bare": [{"status": 200}]}
+    lines_by_index["category-docker"] = [{"log": "upstream connection failed"}, {"message": 5}]
+    for name, index_lines in lines_by_index.items():
+        if not secured.administrator.head(f"{secured.url}/{name}").ok:
+            secured.write_lines(name, ({"@timestamp": format_past_time(60), **line} for line in index_lines))
+    open_view(secured, page, view="patterns", index=index)
+    counts = [int(text) for text in page.locator("#analysis td:nth-child(2)").all_text_contents()]
+    assert sum(counts) == secured.post_json(f"/{index}/_count", {})["count"]
+    urls = page.locator("#analysis a").evaluate_all("links => links.map((link) => link.href)")
+    for url, count in zip(urls, counts, strict=True):
+        page.goto(url)
+        page.reload()
+        expect_line_count(page, count)
+        expect(page.locator(".line")).to_have_count(count)
+    expect(page.locator("main :is(img, script, b)")).to_have_count(0)
+
+
+def test_pattern_link_keeps_the_query_and_the_counted_range(secured: SecuredCluster, page: Page) -> None:
+    lines = [{"message": f"paid order {number}", "pod": "abc"[number % 3]} for number in range(3000)]
+    secured.write_lines("counted", lines)
+    open_view(secured, page, view="patterns", index="counted", q="pod:a OR pod:b")
+    secured.write_lines("counted", lines[:3])
+    page.get_by_role("link", name="paid order").click()
+    expect_line_count(page, 2000)
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Export NDJSON").click()
+    assert len(download.value.path().read_text().splitlines()) == 2000
+
+
+@pytest.mark.parametrize(
+    "parameters",
+    [
+        {"view": "esql", "esql": "FROM pinned | STATS lines = COUNT(*) | EVAL time = NOW()"},
+        {"view": "esql", "esql": 'FROM pinned | WHERE QSTR("sent:<=now") | STATS lines = COUNT(*)'},
+        {"view": "esql"},
+        {"view": "patterns", "q": "sent:<=now"},
+        {"view": "logs", "q": "sent:<=now"},
+        {"view": "logs", "q": "later"},
+    ],
+)
+def test_copied_link_reproduces_the_shown_result(
+    secured: SecuredCluster, page: Page, parameters: dict[str, str]
+) -> None:
+    def get_result() -> list[str]:
+        return [page.locator("#summary strong").inner_text(), *page.locator("td").all_text_contents()]
+
+    secured.administrator.delete(f"{secured.url}/pinned")
+    secured.create_index("pinned", {"sent": {"type": "date"}})
+    secured.write_lines("pinned", [{"message": "first", "sent": format_past_time(60)}])
+    page.clock.set_system_time(datetime.now(UTC) - timedelta(days=1))
+    open_view(secured, page, index="pinned", **parameters)
+    expected_result = get_result()
+    lines = [{"message": "later", "sent": format_past_time(60)}]
+    if "sent" in str(parameters):
+        lines.append({"@timestamp": format_past_time(60), "message": "first", "sent": format_past_time(0)})
+    secured.write_lines("pinned", lines)
+    page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    page.get_by_role("button", name="Copy link").click()
+    link = page.evaluate("navigator.clipboard.readText()")
+    page.goto("about:blank")
+    page.goto(link)
+    assert get_result() == expected_result
+    page.get_by_label("Time range").select_option("now-15m")
+    assert "now=" not in page.url
+
+
+def test_copies_the_link_over_plain_http(secured: SecuredCluster, page: Page) -> None:
+    sign_in(page, f"{secured.url.replace('127.0.0.1', INSECURE_HOST)}/_ui#index=shop-web&{TIME_RANGE}")
+    expect_line_count(page, LINE_COUNT)
+    assert not page.evaluate("isSecureContext")
+    page.get_by_role("button", name="Copy link").click()
+    page.get_by_label("Query").press("Control+V")
+    expect(page.get_by_label("Query")).to_have_value(page.url)
+
+
+def test_default_esql_query_covers_the_range(secured: SecuredCluster, page: Page) -> None:
+    secured.write_lines("week", ({"@timestamp": format_past_time(30 + 60 * age)} for age in range(10_000)))
+    for start, line_count in [("now-24h", 1440), ("now-7d", 10_000), ("now-900d", 10_000)]:
+        open_view(secured, page, view="esql", index="week", **{"from": start})
+        expected_count = secured.post_json(
+            "/week/_count",
+            {"query": {"range": {"@timestamp": {"gte": start}}}},
+        )["count"]
+        assert expected_count <= sum(map(int, list_table_cells(page)[::2])) <= line_count
+        expect(page.locator("#hints")).to_have_text("")
+        expect(page.locator("#analysis svg")).to_contain_text(re.compile(r"\d\d-\d\d"))
+    editor = page.get_by_label("ES|QL")
+    editor.fill(editor.input_value().replace("12 hours", "1 minute"))
+    editor.press("Control+Enter")
+    expect(page.locator("#hints")).to_contain_text("has reached LIMIT 2000")
+
+
+def test_esql_chart_shows_measures_and_gaps(secured: SecuredCluster, page: Page) -> None:
+    secured.write_lines(
+        "bursts",
+        (
+            {
+                "@timestamp": (START_TIME + timedelta(minutes=minute)).isoformat(),
+                "http": {"status": 200},
+                "service": "ab"[minute % 2],
+            }
+            for minute in [0, 1, 40, 41]
+        ),
+    )
+
+    def run_query(commands: str) -> None:
+        query = commands and f"FROM bursts | {commands}"
+        open_view(secured, page, view="esql", index="bursts", esql=query, **{"from": "now-6h"})
+
+    for commands, legend, stroke_count in [
+        ("", "lines 1", 2),
+        ("STATS COUNT(*) BY http.status, BUCKET(@timestamp, 1 minute)", "200 1", 2),
+        (
+            'WHERE service == "a" | EVAL t = DATE_TRUNC(1 minute, @timestamp) | stats n = count(*) by t',
+            "n 1",
+            2,
+        ),
+        ("STATS n = COUNT(*) BY t = BUCKET(@timestamp, 30 minutes) | KEEP t, n | EVAL n = -n", "n -2", 1),
+    ]:
+        run_query(commands)
+        expect(page.locator("#analysis .legend")).to_have_text([legend])
+        path = page.locator("#analysis path").get_attribute("d") or ""
+        assert path.count("M") == stroke_count, commands
+        assert all(0 <= float(y) <= 130 for y in re.findall(r",([^h]+)", path)), path
+    for commands, bars in [
+        ("STATS n = COUNT(*) BY http.status, service | SORT service", ["200, a2", "200, b2"]),
+        ("STATS n = COUNT(*), MAX(@timestamp) BY service | KEEP service, * | SORT service", ["a2", "b2"]),
+        ("STATS `a|b` = COUNT(*) /* BY */ BY s = service | RENAME `a|b` AS n, t = s | SORT t", ["a2", "b2"]),
+        ("STATS n = COUNT(*) BY service | EVAL half = n / 2 | DROP n | SORT service", ["a1", "b1"]),
+        ("STATS COUNT(*) WHERE http.status == 200 BY service | SORT service", ["a2", "b2"]),
+        ("KEEP http.status, @timestamp", []),
+    ]:
+        run_query(commands)
+        assert page.locator("#analysis .term").all_text_contents() == bars, commands
+        expect(page.locator("#analysis svg")).to_have_count(0)
+    run_query("EVAL exact = 4264.459999999992 | STATS largest = MAX(exact) BY exact")
+    assert list_table_cells(page) == ["4264.46", "4264.459999999992"]
+
+
+def test_keeps_an_edited_esql_query(secured: SecuredCluster, page: Page) -> None:
+    query, editor = "FROM shop-web | LIMIT 7", page.get_by_label("ES|QL")
+    for selectors in [["#copy-link"], ["#zoom-out"], ["#logs-link", "#cluster-link", "#esql-link"]]:
+        open_view(secured, page, view="esql", index="shop-web")
+        editor.fill(query)
+        for selector in selectors:
+            page.locator(selector).click()
+        expect(editor).to_have_value(query)
+
+
+def test_explains_that_the_form_narrows_esql(secured: SecuredCluster, page: Page) -> None:
+    query = "FROM shop-web | WHERE @timestamp > NOW() - 7 days | STATS lines = COUNT(*)"
+    open_view(secured, page, view="esql", esql=query)
+    expect(page.locator("#hints")).to_contain_text("only the lines of the form's time range")
+
+
+def test_page_and_terminal_explain_a_misleading_count(secured: SecuredCluster, page: Page) -> None:
+    secured.write_lines("mistyped", [{"message": "level=warn user=bob", "level": "ERROR", "status": 503}] * 2)
+    for query, hint in [
+        ("level=error OR status:503", "write level:error."),
+        ("level=warn", "write level:warn."),
+        ('é level="ERROR é"', 'write level:"ERROR é".'),
+        ("level==ERROR", "write level:ERROR."),
+        ("level='ERROR'", 'write level:"ERROR".'),
+        ("status:>= 500", "write status:>=500."),
+        ("status=>500", "write status:>=500."),
+        ('level!="INFO"', 'write NOT level:"INFO".'),
+        ("user=bob", None),
+        ("status:>=500", None),
+    ]:
+        texts = [secured.run_command("search", "--index", "mistyped", query).stderr.partition("hint: ")[2]]
+        for view in ["logs", "patterns", "esql"]:
+            open_view(secured, page, view=view, index="mistyped", q=query, esql="FROM mistyped")
+            texts.append(page.locator("#hints").inner_text())
+        assert all(hint in text if hint else text == "" for text in texts), (query, texts)
+
+
+def test_stale_lines_keep_their_label_and_age(secured: SecuredCluster, page: Page) -> None:
+    def label_response(route: Route) -> None:
+        response = route.fetch()
+        body = response.json()
+        body["_shards"] |= {"failed": 1, "failures": [{"reason": {"reason": "stale", "age_ms": 5000}}]}
+        route.fulfill(response=response, json=body)
+
+    page.clock.install()
+    page.route("**/_search?*", label_response, times=1)
+    page.route("**/_pit?*", lambda route: route.fulfill(status=503, json={"error": {"reason": "outage"}}))
+    sign_in(page, f"{secured.url}/_ui#index=shop-web&{TIME_RANGE}&stale=true")
+    expect(page.get_by_role("alert")).to_contain_text("Stale result")
+    page.locator("#more").click()
+    expect(page.get_by_role("alert")).to_contain_text(re.compile("HTTP 503.*Stale result"))
+    page.get_by_role("button", name="message", exact=True).click()
+    expect(page.get_by_role("alert")).to_have_text(re.compile("^Stale result"))
+    page.clock.fast_forward(1_000_000)
+    expect(page.get_by_role("alert")).to_contain_text(re.compile(r"up to 1\d{3} s ago"))
+    submit_query(page, "")
+    expect_line_count(page, LINE_COUNT)
+    expect(page.get_by_role("alert")).to_be_hidden()
+
+
+def test_cancelling_turns_the_live_tail_off(secured: SecuredCluster, page: Page) -> None:
+    open_view(secured, page, index="shop-web")
+    page.route("**/_search*", lambda _: None, times=1)
+    with page.expect_request("**/_search*"):
+        page.locator("#live").click()
+    assert page.locator("#lines").evaluate("lines => getComputedStyle(lines, '::before').content") == "none"
+    page.locator("#cancel").click()
+    expect(page.locator("#live")).to_have_attribute("aria-pressed", "false")
+    expect(page.locator("#pause")).to_be_hidden()
+    page.locator("#live").click()
+    expect(page.locator("#live")).to_have_attribute("aria-pressed", "true")
+    expect_line_count(page, 0)
+
+
+def test_shows_values_inside_arrays_and_future_lines(secured: SecuredCluster, page: Page) -> None:
+    items = [{"name": "bolt", "parts": [{"id": 1}, [{"id": 2}]]}, "loose", {"name": "nut"}]
+    secured.write_lines("ahead", [{"message": "first", "items": items}])
+    sign_in(page, f"{secured.url}/_ui#index=ahead&column=items.name&column=items.parts.id&live=true")
+    expect(page.locator(".column")).to_have_text(["bolt, nut", "1, 2"])
+    secured.write_lines("ahead", [{"@timestamp": format_past_time(-3600), "message": "ahead"}])
+    expect(page.locator(".message")).to_have_text(["ahead", "first"])
+    secured.write_lines(
+        "ahead", [{"@timestamp": "2200-01-01", "message": "far"}] * 200 + [{"message": "last"}]
+    )
+    expect(page.locator(".message")).to_have_text(["far"] * 20 + ["last", "first"])
+    expect(page.locator(".gap")).to_contain_text("201 more lines have a time in the future")
+    expect_line_count(page, 2)
+
+
+def test_counts_the_levels_of_python(secured: SecuredCluster, page: Page) -> None:
+    levels = [(20, "INFO"), (30, "WARNING"), (40, "ERROR"), (50, "CRITICAL")]
+    timestamp = format_past_time(60)
+    secured.write_lines(
+        "python", ({"@timestamp": timestamp, "level": number, "levelname": name} for number, name in levels)
+    )
+    open_view(secured, page, index="python")
+    expect(page.locator(".bar", has_text="4 lines, 2 errors").locator("rect")).to_have_count(3)
+    expect(page.locator(".level.error")).to_have_text(["CRITICAL", "ERROR"])

@@ -4,8 +4,6 @@ Trigger: every line names a peer in `smtp.host`, the writer is in `event.pod`, o
 The control uses `db.host`, `kubernetes.pod.name` and a field that names no writer.
 """
 
-# Expected failure: always
-
 from typing import Any
 
 from context_support import check_contexts

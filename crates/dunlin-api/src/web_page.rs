@@ -25,9 +25,10 @@ static ASSETS: &[(&str, &str, &str)] = embed_assets! {
     "text/css; charset=utf-8" => "style.css";
     "application/json" => "hint_rules.json";
     "image/svg+xml" => "icon.svg";
-    JAVASCRIPT => "analysis.js", "api.js", "chart.js", "cluster.js", "dom.js", "esql.js", "explorer.js",
-        "export.js", "fields.js", "format.js", "hints.js", "histogram.js", "levels.js", "lines.js", "main.js",
-        "patterns.js", "progress.js", "results.js", "search.js", "state.js", "surrounding.js";
+    JAVASCRIPT => "analysis.js", "api.js", "banner.js", "chart.js", "cluster.js", "dom.js", "esql.js",
+        "esql_chart.js", "esql_syntax.js", "explorer.js", "export.js", "fields.js", "format.js", "hints.js",
+        "histogram.js", "levels.js", "lines.js", "main.js", "patterns.js", "progress.js", "results.js",
+        "search.js", "state.js", "surrounding.js";
 };
 
 pub(crate) async fn serve_asset(request: &Request<'_>) -> Result<Reply> {

@@ -3,7 +3,9 @@
 import { fetchJson, showError } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { showProgress } from "./progress.js";
+import { createQuery, fetchPinnedState } from "./search.js";
 
+/** @import { State } from "./state.js" */
 /** @typedef {{columns: {name: string, type: string}[], values: any[][], took: number, warnings: string[]}} Table */
 
 /**
@@ -18,12 +20,12 @@ export function createSourceCommand(index) {
 
 /**
  * @param {string} query
- * @param {object} filter
+ * @param {State} state Selects the lines.
  * @param {AbortSignal} signal
  * @returns {Promise<Table>}
  */
-export function fetchTable(query, filter, signal) {
-  return fetchJson("/_query", signal, { query, filter });
+export function fetchTable(query, state, signal) {
+  return fetchJson("/_query", signal, { query, filter: createQuery(state), now: state.nowMs });
 }
 
 /**
@@ -44,22 +46,30 @@ export function createTable(headings, rows, isNumeric) {
 }
 
 /**
- * @param {(signal: AbortSignal) => Promise<{title: string, detail: string, content: Node[]}>} loadContent
+ * @param {State} state
  * @param {AbortSignal} viewSignal Aborts when the state changes.
+ * @param {(pinnedState: State, signal: AbortSignal) => Promise<{title: string, detail: string, content: Node[]}>} loadContent
+ * @returns {{pinnedState: State}} Gets the absolute times of the result.
  */
-export async function showAnalysis(loadContent, viewSignal) {
+export function showAnalysis(state, viewSignal, loadContent) {
   for (const id of ["hints", "analysis"]) getElement(id).replaceChildren();
   const { signal, endProgress } = showProgress(viewSignal);
-  try {
-    const { title, detail, content } = await loadContent(signal).finally(endProgress);
+  const analysis = { pinnedState: state };
+  const loadAnalysis = async () => {
+    analysis.pinnedState = await fetchPinnedState(state, signal);
+    const { title, detail, content } = await loadContent(analysis.pinnedState, signal);
     getElement("summary").replaceChildren(
       createElement("strong", "", title),
       createElement("span", "muted", detail),
     );
     getElement("analysis").replaceChildren(...content);
-  } catch (error) {
-    if (signal.aborted) return;
-    getElement("summary").replaceChildren();
-    showError("The search failed.", error);
-  }
+  };
+  loadAnalysis()
+    .catch((error) => {
+      if (signal.aborted) return;
+      getElement("summary").replaceChildren();
+      showError("The search failed.", error);
+    })
+    .finally(endProgress);
+  return analysis;
 }

@@ -1,6 +1,6 @@
 // Calls the API of the node that served the page.
 
-import { showBanner } from "./dom.js";
+import { showBanner } from "./banner.js";
 import { listMembers, splitJson } from "./format.js";
 
 const STORAGE_KEY = "dunlin-authorization";
@@ -131,7 +131,7 @@ export async function fetchJson(path, signal, body, method = body ? "POST" : "GE
  * @param {string} [bannerId]
  */
 export function showError(title, error, bannerId) {
-  showBanner("error", title, error instanceof Error ? error.message : String(error), bannerId);
+  return showBanner("error", title, error instanceof Error ? error.message : String(error), bannerId);
 }
 
 /**

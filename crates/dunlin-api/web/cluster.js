@@ -1,8 +1,9 @@
 // The cluster view. Rates are differences between polls of `_cat/nodes`, kept only while the page is open.
 
 import { fetchJson, pollUntilAborted, showError } from "./api.js";
+import { hideMessage, showBanner } from "./banner.js";
 import { renderLineChart } from "./chart.js";
-import { createElement, getElement, hideBanner, showBanner } from "./dom.js";
+import { createElement, getElement } from "./dom.js";
 import { formatBytes, formatCompact, formatCount } from "./format.js";
 
 /**
@@ -187,7 +188,7 @@ async function refreshCluster(previous, signal) {
     fetchJson("/_cluster/health", signal),
   ]);
   signal.throwIfAborted();
-  if (health.status === "green") hideBanner();
+  if (health.status === "green") hideMessage();
   else if (health.status === "yellow")
     showBanner("warning", "Health is yellow.", "No coordinator confirms it, or the store rejects deletes.");
   else showBanner("error", "Health is red.", "A shard is not served, or no searcher is ready.");

@@ -47,19 +47,6 @@ export function getInput(id) {
 }
 
 /**
- * @param {"error" | "warning"} severity
- * @param {string} title
- * @param {string} detail
- * @param {string} bannerId
- */
-export function showBanner(severity, title, detail, bannerId = "banner") {
-  const banner = getElement(bannerId);
-  banner.className = severity;
-  banner.replaceChildren(createElement("strong", "", title), " ", detail);
-  banner.hidden = false;
-}
-
-/**
  * The button is disabled while `action` runs.
  * @param {string} id
  * @param {(button: HTMLElement) => Promise<void>} action Reports its own errors.
@@ -74,13 +61,21 @@ export function bindButton(id, action) {
   };
 }
 
-export function hideBanner() {
-  getElement("banner").hidden = true;
-}
-
-/** For a retry that succeeded. A warning about the shown result stays. */
-export function hideErrorBanner() {
-  if (getElement("banner").className === "error") hideBanner();
+/**
+ * A page that is served over plain HTTP by another host has no `navigator.clipboard`.
+ * @param {string} text
+ */
+export async function copyText(text) {
+  if (navigator.clipboard) return navigator.clipboard.writeText(text);
+  const input = document.body.appendChild(
+    Object.assign(createElement("input", "offscreen"), { value: text }),
+  );
+  const focusedElement = /** @type {HTMLElement | null} */ (document.activeElement);
+  input.select();
+  const isCopied = document.execCommand("copy");
+  input.remove();
+  focusedElement?.focus();
+  if (!isCopied) throw new Error("The browser refused access to the clipboard.");
 }
 
 /** A browser drops a click if its element moves or is replaced before the button is released. */

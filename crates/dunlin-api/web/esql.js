@@ -1,87 +1,67 @@
 // Runs an ES|QL query on the lines that the form selects, and shows its table and a chart.
 
 import { createSourceCommand, createTable, fetchTable, showAnalysis } from "./analysis.js";
-import { renderLineChart, SERIES_COUNT } from "./chart.js";
 import { createElement, getElement, getInput } from "./dom.js";
-import { formatCompact, formatCount } from "./format.js";
-import { createQuery } from "./search.js";
+import { createChart, isNumeric } from "./esql_chart.js";
+import { findColumnRoles, findRowLimit, findSourceIndex, hasTimeCondition } from "./esql_syntax.js";
+import { formatCell, formatCount } from "./format.js";
+import { listHints } from "./hints.js";
+import { fetchFields, parseTime } from "./search.js";
 
-/** @import { Table } from "./analysis.js" */
 /** @import { State } from "./state.js" */
 
-const MAX_BAR_COUNT = 20;
+const MAX_BUCKET_COUNT = 2000;
+const BUCKET_MINUTES = [1, 5, 10, 30, 60, 180, 720, 1440];
 
-/** @param {{type: string}} column */
-function isNumeric(column) {
-  return ["long", "integer", "double", "unsigned_long"].includes(column.type);
-}
-
-/** @param {unknown} value */
-function formatCell(value) {
-  return Array.isArray(value) ? JSON.stringify(value) : String(value);
+/**
+ * Counts the lines in buckets of which the time range has at most `MAX_BUCKET_COUNT`.
+ * @param {State} state
+ */
+function createDefaultQuery(state) {
+  let minMinutes = 0;
+  try {
+    // The range can cover a part of its first and last bucket.
+    minMinutes = (parseTime(state.to) - parseTime(state.from)) / 60_000 / (MAX_BUCKET_COUNT - 2);
+  } catch {
+    // The search reports the invalid time.
+  }
+  const minutes = BUCKET_MINUTES.find((count) => count >= minMinutes) ?? Math.ceil(minMinutes / 1440) * 1440;
+  const [count, unit] =
+    minutes < 60 ? [minutes, "minute"] : minutes < 1440 ? [minutes / 60, "hour"] : [minutes / 1440, "day"];
+  return `${createSourceCommand(state.index)}
+| STATS lines = COUNT(*) BY time = BUCKET(@timestamp, ${count} ${unit}${count > 1 ? "s" : ""})
+| SORT time | LIMIT ${MAX_BUCKET_COUNT}`;
 }
 
 /**
- * A chart of the columns before `BY`, which `STATS` lists first: lines if it groups by a date, otherwise bars of the first.
- * @param {Table} table
- * @returns {HTMLElement | undefined} Nothing if the table has another shape.
+ * @param {unknown} value
+ * @param {boolean} isMeasure A stored value keeps every digit, and a computed one loses those of a rounding error.
  */
-function createChart({ columns, values }) {
-  const firstKey = columns.findIndex((column) => !isNumeric(column));
-  const measureCount = firstKey < 0 ? columns.length - 1 : firstKey;
-  if (measureCount < 1 || values.length < 2) return;
-  const timeIndex = columns.findIndex(({ type }) => type.startsWith("date"));
-  const getLabel = (/** @type {unknown[]} */ row) =>
-    row.filter((_, index) => index >= measureCount && index !== timeIndex).map(formatCell);
-  // Rows that repeat their keys are no groups, and one would hide another.
-  if (new Set(values.map((row) => JSON.stringify(row.slice(measureCount)))).size < values.length) return;
-  const chart = createElement("div", "chart");
-  if (timeIndex < 0) {
-    const rows = values.slice(0, MAX_BAR_COUNT);
-    const maxValue = Math.max(...rows.map(([value]) => Math.abs(Number(value)) || 0));
-    const bars = rows.map((row) => {
-      const text = typeof row[0] === "number" ? formatCompact(row[0]) : formatCell(row[0]);
-      const bar = createElement(
-        "div",
-        "term",
-        createElement("span", "value", getLabel(row).join(", ")),
-        text,
-      );
-      bar.style.setProperty("--share", `${(100 * Math.abs(Number(row[0]))) / maxValue || 0}%`);
-      return bar;
-    });
-    const note = rows.length < values.length ? `, first ${rows.length} rows` : "";
-    chart.append(createElement("h2", "", columns[0].name + note), ...bars);
-    return chart;
+function createCell(value, isMeasure) {
+  if (value === null) return createElement("span", "muted", "null");
+  if (!isMeasure || typeof value !== "number" || Number.isInteger(value)) return formatCell(value);
+  const rounded = Number(value.toPrecision(12));
+  const text = String(Math.abs(rounded - value) < Math.abs(value) * 1e-14 ? rounded : value);
+  return Object.assign(createElement("span", "", text), { title: String(value) });
+}
+
+/**
+ * The hints about the form.
+ * @param {State} state With absolute times.
+ * @param {number} rowCount
+ * @param {AbortSignal} signal
+ */
+async function listFormHints(state, rowCount, signal) {
+  const index = findSourceIndex(state.esql);
+  if (!index) return [];
+  const request = state.query ? fetchFields(index, signal).catch(() => {}) : undefined;
+  const fields = (await request)?.fields ?? new Map();
+  // A `STATS` without `BY` has one row even if no line matches.
+  const hints = listHints({ ...state, index }, fields, 1, rowCount > 1 ? rowCount : 0);
+  if (rowCount === 0 || hasTimeCondition(state.esql)) {
+    hints.push(`The query reads only the lines of the form's time range, ${state.from} to ${state.to}.`);
   }
-  const times = [...new Set(values.map((row) => Date.parse(row[timeIndex])))].filter(Number.isFinite);
-  times.sort((left, right) => left - right);
-  /** @type {Map<string, Map<number, number>>} */
-  const pointsByName = new Map();
-  for (const row of values) {
-    for (const [index, { name }] of columns.slice(0, measureCount).entries()) {
-      const label = [...getLabel(row), ...(measureCount > 1 || columns.length === 2 ? [name] : [])].join(
-        ", ",
-      );
-      if (!pointsByName.has(label)) pointsByName.set(label, new Map());
-      pointsByName.get(label)?.set(Date.parse(row[timeIndex]), Number(row[index] ?? Number.NaN));
-    }
-  }
-  const series = [...pointsByName]
-    .map(([name, points]) => ({
-      name,
-      points,
-      peak: Math.max(...[...points.values()].filter(Number.isFinite)),
-    }))
-    .sort((left, right) => right.peak - left.peak)
-    .slice(0, SERIES_COUNT)
-    .map(({ name, points }) => ({ name, values: times.map((time) => points.get(time) ?? Number.NaN) }));
-  const note =
-    series.length < pointsByName.size ? `, the highest ${series.length} of ${pointsByName.size}` : "";
-  // The chart takes its width from the page.
-  getElement("analysis").append(chart);
-  renderLineChart(chart, `By ${columns[timeIndex].name}${note}`, times, series);
-  return chart;
+  return hints;
 }
 
 /**
@@ -89,23 +69,32 @@ function createChart({ columns, values }) {
  * @param {AbortSignal} viewSignal
  */
 export function showEsql(state, viewSignal) {
-  const defaultQuery = `${createSourceCommand(state.index)}\n| STATS lines = COUNT(*) BY time = BUCKET(@timestamp, 1 minute)\n| SORT time`;
   const input = getInput("esql");
-  input.defaultValue = defaultQuery;
-  input.value = state.esql || defaultQuery;
-  showAnalysis(async (signal) => {
-    const table = await fetchTable(input.value, createQuery(state), signal);
+  input.defaultValue = createDefaultQuery(state);
+  const esql = state.esql || input.defaultValue;
+  input.value = esql;
+  return showAnalysis({ ...state, esql }, viewSignal, async (pinnedState, signal) => {
+    const table = await fetchTable(esql, pinnedState, signal);
     const { columns, values, took, warnings } = table;
-    getElement("hints").replaceChildren(...warnings.map((text) => createElement("div", "", text)));
-    const rows = values.map((row) =>
-      row.map((value) => (value === null ? createElement("span", "muted", "null") : formatCell(value))),
+    const hints = [...warnings, ...(await listFormHints(pinnedState, values.length, signal))];
+    signal.throwIfAborted();
+    const roles = findColumnRoles(esql);
+    const isTimeSeries = columns.some(
+      ({ name, type }) => type.startsWith("date") && roles.get(name)?.role === "key",
     );
-    const chart = createChart(table);
+    if (isTimeSeries && values.length === findRowLimit(esql)) {
+      hints.push(`The result has reached LIMIT ${values.length}, so it may lack a part of the time range.`);
+    }
+    getElement("hints").replaceChildren(...hints.map((text) => createElement("div", "", text)));
+    const rows = values.map((row) =>
+      row.map((value, index) => createCell(value, roles.get(columns[index].name)?.role === "measure")),
+    );
+    const chart = createChart(table, roles);
     const headings = columns.map(({ name }) => name);
     return {
       title: `${formatCount(values.length)} ${values.length === 1 ? "row" : "rows"}`,
       detail: ` in ${took} ms · UTC`,
       content: [...(chart ? [chart] : []), createTable(headings, rows, columns.map(isNumeric))],
     };
-  }, viewSignal);
+  });
 }

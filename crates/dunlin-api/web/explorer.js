@@ -1,18 +1,18 @@
 // The log explorer's search form.
 
 import { fetchJson, getServerTime, showError } from "./api.js";
-import { bindButton, createElement, createSmallButton, getElement, getInput } from "./dom.js";
+import { bindButton, copyText, createElement, createSmallButton, getElement, getInput } from "./dom.js";
 import { showEsql } from "./esql.js";
 import { exportLines } from "./export.js";
-import { formatCount, formatTime } from "./format.js";
+import { formatCount, formatPattern, formatTime } from "./format.js";
 import { showPatterns } from "./patterns.js";
 import { showResults } from "./results.js";
 import { parseTime } from "./search.js";
-import { createFragment, readState, updateState } from "./state.js";
+import { createFragment, readState, readTypedQueries, updateState } from "./state.js";
 
 /** @import { State } from "./state.js" */
 
-/** @type {ReturnType<typeof showResults> | undefined} */
+/** @type {{pinnedState: State, matchCount?: number} | undefined} */
 let results;
 
 /** @param {AbortSignal} signal */
@@ -26,17 +26,18 @@ async function loadIndexNames(signal) {
 }
 
 function readForm() {
-  const [index, query, from, to] = ["index", "query", "from", "to"].map((id) => getInput(id).value.trim());
-  const { value, defaultValue } = getInput("esql");
-  const esql = readState().view !== "esql" ? readState().esql : value === defaultValue ? "" : value;
-  return { index: index || readState().index, query, from, to, esql };
+  const [index, from, to] = ["index", "from", "to"].map((id) => getInput(id).value.trim());
+  return { index: index || readState().index, from, to, ...readTypedQueries() };
 }
 
-/** Replaces the URL with one whose times are those of the shown result, and copies it where the browser allows that. */
+/** Replaces the URL with one that has the queries and the times of the shown result, and copies it. */
 async function copyLink() {
-  const { from, to } = results?.pinnedState ?? readState();
-  updateState({ from: formatTime(parseTime(from)), to: formatTime(parseTime(to)), isLive: false });
-  await navigator.clipboard?.writeText(location.origin + location.pathname + location.hash);
+  const { query, esql, from, to, nowMs = getServerTime() } = results?.pinnedState ?? readState();
+  const typedTexts = ["query", "esql"].map((id) => [id, getInput(id).value]);
+  const range = { from: formatTime(parseTime(from)), to: formatTime(parseTime(to)) };
+  updateState({ query, esql, ...range, nowMs, isLive: false });
+  for (const [id, text] of typedTexts) getInput(id).value = text;
+  await copyText(location.origin + location.pathname + location.hash);
 }
 
 export function initializeExplorer() {
@@ -48,7 +49,7 @@ export function initializeExplorer() {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) updateState(readForm());
   };
   getElement("copy-link").onclick = () =>
-    copyLink().catch((error) => showError("Cannot copy the link.", error));
+    copyLink().catch((error) => showError("Cannot copy the link. It is in the address bar.", error));
   getElement("preset").onchange = () =>
     updateState({ ...readForm(), from: getInput("preset").value, to: "now" });
   getElement("live").onclick = () => {
@@ -103,7 +104,9 @@ function renderForm(state) {
       createSmallButton("×", `Remove the ${kind}${text}`, () => updateState(changes)),
     );
   const chips = state.filters.map((filter) => {
-    const text = `${filter.field.replace(/\.keyword$/, "")} ${filter.isExcluded ? "≠" : "="} ${filter.value}`;
+    const text = filter.isPattern
+      ? `pattern = ${formatPattern(filter.value)}`
+      : `${filter.field.replace(/\.keyword$/, "")} ${filter.isExcluded ? "≠" : "="} ${filter.value}`;
     return createChip(text, { filters: state.filters.filter((other) => other !== filter) }, "filter ");
   });
   for (const name of state.view === "logs" ? state.columns : []) {
@@ -112,6 +115,8 @@ function renderForm(state) {
   if (state.view === "logs" && state.split) chips.push(createChip(`split by ${state.split}`, { split: "" }));
   if (state.view === "logs" && state.allowsStale)
     chips.push(createChip("permission for stale results", { allowsStale: false }));
+  if (state.nowMs !== undefined)
+    chips.push(createChip(`now = ${formatTime(state.nowMs)}`, { nowMs: undefined }));
   getElement("filters").replaceChildren(...chips);
 }
 
@@ -121,8 +126,6 @@ function renderForm(state) {
  */
 export function showExplorer(state, signal) {
   renderForm(state);
-  results = undefined;
-  if (state.view === "patterns") showPatterns(state, signal);
-  else if (state.view === "esql") showEsql(state, signal);
-  else results = showResults(state, signal);
+  const showView = state.view === "patterns" ? showPatterns : state.view === "esql" ? showEsql : showResults;
+  results = showView(state, signal);
 }

@@ -1,7 +1,8 @@
 // Saves every matching line as a file. An incomplete search fails, so a saved file is never partial.
 
 import { showError } from "./api.js";
-import { createElement, createSmallButton, getElement, showBanner } from "./dom.js";
+import { showBanner } from "./banner.js";
+import { createElement, createSmallButton, getElement } from "./dom.js";
 import { flattenSource, formatCount, formatValue, listMembers } from "./format.js";
 import { LineReader } from "./search.js";
 
@@ -78,5 +79,6 @@ export async function exportLines(state, expectedCount, format, reportProgress) 
     showError("The export failed.", error, BANNER_ID);
   }
   const hideExportBanner = () => Object.assign(banner, { hidden: true });
-  if (!banner.hidden) banner.append(" ", createSmallButton("×", "Dismiss", hideExportBanner));
+  if (!banner.hidden)
+    banner.firstElementChild?.append(" ", createSmallButton("×", "Dismiss", hideExportBanner));
 }

@@ -29,6 +29,17 @@ export function formatValue(json) {
   return json.startsWith('"') ? String(JSON.parse(json)) : json;
 }
 
+/** @param {unknown} value A cell of an ES|QL table. */
+export function formatCell(value) {
+  return Array.isArray(value) ? JSON.stringify(value) : String(value);
+}
+
+/** @param {string} pattern A regular expression, such as `.*?lost.+?connection.*?`, or "" for lines without a message. */
+export function formatPattern(pattern) {
+  const words = pattern.replace(/\\(.)|\.[*+]\?/gs, (_, escaped) => escaped ?? " ").trim();
+  return words || (pattern ? "(no constant words)" : "(no single message)");
+}
+
 const JSON_TOKEN = /"[^"]*"|[{}[\]]|[^\s"{}[\],:]+/g;
 
 /**
@@ -67,4 +78,19 @@ export function flattenSource(json, prefix = "") {
   return listMembers(json).flatMap(([key, value]) =>
     /^\{\s*"/.test(value) ? flattenSource(value, `${prefix}${key}.`) : [[prefix + key, value]],
   );
+}
+
+/**
+ * Adds the paths inside arrays of objects, which a search reads as it does those of one object.
+ * @param {[string, string][]} entries From `flattenSource`.
+ * @returns {[string, string][]}
+ */
+export function expandObjectArrays(entries) {
+  /** @type {(path: string, json: string) => [string, string][]} */
+  const listNestedEntries = (path, json) => {
+    if (json.startsWith("{")) return expandObjectArrays(flattenSource(json, `${path}.`));
+    const hasObjects = json.startsWith("[") && json.includes("{");
+    return hasObjects ? splitJson(json).flatMap((element) => listNestedEntries(path, element)) : [];
+  };
+  return entries.flatMap((entry) => [entry, ...listNestedEntries(...entry)]);
 }

@@ -29,7 +29,27 @@ export async function createTimeRangeHint(state, signal) {
  * @param {string} query
  */
 function maskLiterals(query) {
-  return query.replace(new RegExp(RULES.literal, "gu"), "_");
+  return query.replace(new RegExp(RULES.literal, "gu"), (literal) => "_".repeat(literal.length));
+}
+
+/**
+ * Returns the groups of each match of `pattern` outside the literals of `query`, with any literal that they span.
+ * @param {string} query
+ * @param {string} pattern
+ */
+function listMatches(query, pattern) {
+  return [...maskLiterals(query).matchAll(new RegExp(pattern, "dgu"))].map(({ indices = [] }) =>
+    indices.map((range) => query.slice(...range)),
+  );
+}
+
+/**
+ * @param {string} name As a query spells it.
+ * @param {Map<string, string>} fields From `fetchFields`.
+ */
+function hasField(name, fields) {
+  const prefix = `${name.replaceAll("\\", "").replace(/\.keyword$/, "")}.`;
+  return [...fields.keys()].some((field) => `${field}.`.startsWith(prefix));
 }
 
 /**
@@ -37,13 +57,8 @@ function maskLiterals(query) {
  * @param {Map<string, string>} fields From `fetchFields`. Empty if they are unknown.
  */
 export function listUnknownFields(query, fields) {
-  const matches = [...maskLiterals(query).matchAll(new RegExp(RULES.fieldName, "gu"))];
-  return matches
-    .map(([, name]) => name)
-    .filter((name) => {
-      const prefix = `${name.replace(/\.keyword$/, "")}.`;
-      return fields.size > 0 && ![...fields.keys()].some((field) => `${field}.`.startsWith(prefix));
-    });
+  const names = listMatches(query, RULES.fieldName).map(([, name]) => name);
+  return names.filter((name) => fields.size > 0 && !hasField(name, fields));
 }
 
 /**
@@ -69,13 +84,11 @@ function hasMixedOperators(syntax) {
 export function listHints(state, fields, shardCount, lineCount) {
   if (shardCount === 0) return [`No index matches "${state.index}".`];
   const syntax = maskLiterals(state.query);
-  const hints = RULES.rules
-    .filter((rule) => lineCount === 0 || !rule.needsEmptyResult)
-    .flatMap(({ pattern, hint }) =>
-      [...syntax.matchAll(new RegExp(pattern, "gu"))].map((match) =>
-        hint.replace(/\$(\d)/g, (_, group) => match[group]),
-      ),
-    );
+  const hints = RULES.rules.flatMap(({ pattern, hint, mayBeText }) =>
+    listMatches(state.query, pattern)
+      .filter(([, name]) => !mayBeText || lineCount === 0 || hasField(name, fields))
+      .map((groups) => hint.replace(/\$(\d)/g, (_, index) => groups[index])),
+  );
   if (hasMixedOperators(syntax)) {
     hints.push("OR makes the clauses beside it optional. Use parentheses, as in a (b OR c).");
   }

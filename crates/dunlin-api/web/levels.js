@@ -1,7 +1,10 @@
 // Which lines are errors and warnings. One table serves the colour of a line and the counts of the histogram.
 
-/** A line's level is the first of these that has a non-empty value. */
-export const LEVEL_FIELDS = ["level", "log.level", "severity_text", "severity"];
+/**
+ * A line's level is the first of these that has a non-empty value. Python's `levelname` precedes `level`, since its numbers
+ * have another scale than those below.
+ */
+export const LEVEL_FIELDS = ["levelname", "level", "log.level", "severity_text", "severity"];
 
 /** The numbers are those of syslog, of pino and Bunyan, and of Monolog. */
 const LEVEL_CLASSES = {

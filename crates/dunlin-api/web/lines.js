@@ -1,10 +1,11 @@
 // The list of log lines. A line keeps its element across refreshes, so it stays expanded and selected.
 
-import { createIndexPath, fetchJson, showError } from "./api.js";
+import { showError } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { createFilterButtons } from "./fields.js";
-import { flattenSource, formatCount, formatTime, formatValue } from "./format.js";
+import { expandObjectArrays, flattenSource, formatCount, formatTime, formatValue } from "./format.js";
 import { classifyLevel, LEVEL_FIELDS } from "./levels.js";
+import { runSearch } from "./search.js";
 import { addFilter, readState } from "./state.js";
 import { createSurroundingLinesButton } from "./surrounding.js";
 
@@ -12,6 +13,7 @@ import { createSurroundingLinesButton } from "./surrounding.js";
 /**
  * @typedef {{_index: string, _id: string, _version: number, sourceText: string, sort: [number, unknown]}} Hit
  * @typedef {Hit & {precedesGap?: boolean}} Line With `precedesGap`, the live tail has skipped lines below it.
+ * @typedef {{lines: Line[], count: number}} FutureLines The newest matches after the end of a live tail's range.
  */
 
 export const MESSAGE_FIELDS = ["message", "msg", "body.text", "log", "MESSAGE"];
@@ -31,12 +33,11 @@ export function getLineKey(hit) {
  * @param {Hit} hit
  * @param {object[]} filter
  * @param {object} options
- * @returns {Promise<{hits: {hits: (Hit & {fields?: Record<string, unknown[]>})[]}}>}
+ * @returns {Promise<{hits: {hits: (Hit & {fields?: Record<string, unknown[]>})[]}, isPartial: boolean}>}
  */
 function searchIndexOfHit(hit, filter, options) {
-  const path = createIndexPath(readState().index, "_search");
   const body = { query: { bool: { filter: [{ term: { _index: hit._index } }, ...filter] } }, ...options };
-  return fetchJson(path, new AbortController().signal, body);
+  return runSearch(readState(), body, new AbortController().signal);
 }
 
 /** @param {Hit} hit */
@@ -63,14 +64,15 @@ async function addMatchingFilter(hit, filter) {
     ];
     const search = searchIndexOfHit(hit, clauses, { size: 1, _source: false, fields: [field] });
     // A mapping can refuse the query on one of the fields.
-    const { hits } = await search.catch((error) =>
-      error.cause === 400 ? { hits: { hits: [] } } : Promise.reject(error),
+    const { hits, isPartial } = await search.catch((error) =>
+      error.cause === 400 ? { hits: { hits: [] }, isPartial: false } : Promise.reject(error),
     );
     // A date without milliseconds matches a whole second or day, so the filter takes the indexed value.
     const values = hits.hits[0]?.fields?.[field] ?? [];
     const isRounded = values.length === 1 && typeof values[0] === "string" && !/\.\d{3}/.test(filter.value);
     const value = isRounded ? String(values[0]) : filter.value;
     if (hits.hits.length > 0) return addFilter({ ...filter, field, value });
+    if (isPartial) throw new Error("Part of the data cannot be reached now.");
   }
   throw new Error(`The mapping of ${filter.field} does not index this value.`);
 }
@@ -82,16 +84,17 @@ async function addMatchingFilter(hit, filter) {
  */
 function createLine(hit, fields) {
   const entries = flattenSource(hit.sourceText);
+  const leafEntries = expandObjectArrays(entries);
   /** @param {string[]} names In order of precedence. */
   const findValue = (names) =>
     names
-      .flatMap((name) => entries.filter((entry) => entry[0] === name))
+      .flatMap((name) => leafEntries.filter((entry) => entry[0] === name))
       .find(([, json]) => !/^(""|null|\[\s*\])$/.test(json))?.[1];
   const levelJson = findValue(LEVEL_FIELDS) ?? '""';
   const level = formatValue(levelJson);
   const { columns } = readState();
   const columnTexts = columns.map((name) =>
-    entries
+    leafEntries
       .filter((entry) => entry[0] === name)
       .map(([, json]) => formatValue(json))
       .join(", ")
@@ -139,8 +142,9 @@ function createLine(hit, fields) {
  * @param {Line[]} lines
  * @param {Map<string, string>} fields From `fetchFields`.
  * @param {number} unlistedCount The matches that a live tail does not list, if some may be older than `lines`.
+ * @param {FutureLines} [future]
  */
-export function renderLines(lines, fields, unlistedCount = 0) {
+export function renderLines(lines, fields, unlistedCount = 0, future = undefined) {
   const container = getElement("lines");
   const columns = JSON.stringify(readState().columns);
   const previousElements = container.dataset.columns === columns ? elementsByKey : new Map();
@@ -148,10 +152,30 @@ export function renderLines(lines, fields, unlistedCount = 0) {
   /** @type {Set<Element>} */
   const children = new Set();
   elementsByKey = new Map();
-  for (const line of lines) {
-    const element = previousElements.get(getLineKey(line)) ?? createLine(line, fields);
+  /** @param {Line} line */
+  const addLine = (line) => {
+    const element =
+      elementsByKey.get(getLineKey(line)) ??
+      previousElements.get(getLineKey(line)) ??
+      createLine(line, fields);
     elementsByKey.set(getLineKey(line), element);
     children.add(element);
+  };
+  if (future?.count) {
+    future.lines.forEach(addLine);
+    const subject = `${formatCount(future.count)} more ${future.count === 1 ? "line has" : "lines have"}`;
+    const listed =
+      future.lines.length < future.count
+        ? `The newest ${future.lines.length} are`
+        : future.count === 1
+          ? "It is"
+          : "They are";
+    children.add(
+      createElement("div", "gap warning", `${subject} a time in the future. ${listed} listed above.`),
+    );
+  }
+  for (const line of lines) {
+    addLine(line);
     if (line.precedesGap) {
       children.add(createElement("div", "gap warning", "Lines arrived too fast, and some are skipped here."));
     }

@@ -1,10 +1,11 @@
 // Selects the view from the URL, and asks for credentials when the API does.
 
 import { clearCredentials, hasCredentials, storeCredentials } from "./api.js";
+import { clearBanner, showBanner } from "./banner.js";
 import { showCluster } from "./cluster.js";
-import { getElement, getInput, hideBanner, showBanner } from "./dom.js";
+import { getElement, getInput } from "./dom.js";
 import { initializeExplorer, showExplorer } from "./explorer.js";
-import { createFragment, readState } from "./state.js";
+import { createFragment, readState, updateState } from "./state.js";
 
 let controller = new AbortController();
 
@@ -17,7 +18,7 @@ const VIEWS = ["logs", "patterns", "esql", "cluster"];
 function activateView(activeView) {
   controller.abort();
   controller = new AbortController();
-  hideBanner();
+  clearBanner();
   getElement("cluster-view").hidden = activeView !== "cluster";
   getElement("logs-view").hidden = ["cluster", "sign-in"].includes(activeView);
   getElement("logs-view").dataset.view = activeView;
@@ -64,6 +65,15 @@ getElement("sign-out").onclick = () => {
   clearCredentials();
   location.reload();
 };
+
+for (const view of VIEWS) {
+  // The link lacks the text that was typed but not submitted.
+  getElement(`${view}-link`).onclick = (event) => {
+    if (getElement("logs-view").hidden || event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    updateState({ view });
+  };
+}
 
 addEventListener("popstate", renderPage);
 initializeExplorer();

@@ -6,9 +6,10 @@ const UPDATE_INTERVAL_MS = 1000;
 
 /**
  * @param {AbortSignal} viewSignal
+ * @param {() => void} [handleCancel]
  * @returns {{signal: AbortSignal, endProgress: () => void}} `signal` also aborts when the search is cancelled.
  */
-export function showProgress(viewSignal) {
+export function showProgress(viewSignal, handleCancel) {
   const [controller, startTime] = [new AbortController(), performance.now()];
   const [summary, button] = [getElement("summary"), getElement("cancel")];
   const showElapsedTime = () =>
@@ -27,6 +28,7 @@ export function showProgress(viewSignal) {
     controller.abort();
     endProgress();
     summary.replaceChildren("The search was cancelled.");
+    handleCancel?.();
   };
   button.hidden = false;
   summary.replaceChildren("Searching…");

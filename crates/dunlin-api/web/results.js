@@ -2,15 +2,8 @@
 // Further pages, breakdowns and exports use the time range that this search covered, however long ago it ran.
 
 import { pollUntilAborted, showError } from "./api.js";
-import {
-  bindButton,
-  createElement,
-  getElement,
-  hideBanner,
-  hideErrorBanner,
-  isPointerDown,
-  showBanner,
-} from "./dom.js";
+import { hideErrorMessage, hideMessage, setResultLabel, showBanner } from "./banner.js";
+import { bindButton, createElement, getElement, isPointerDown } from "./dom.js";
 import { openFields, renderFields } from "./fields.js";
 import { formatCount } from "./format.js";
 import { createTimeRangeHint, listHints, listUnknownFields } from "./hints.js";
@@ -21,6 +14,7 @@ import { showProgress } from "./progress.js";
 import {
   createBoundsAggregation,
   createHistogramRequest,
+  createResultLabel,
   createSort,
   fetchFields,
   LineReader,
@@ -29,14 +23,17 @@ import {
   pinTimeRange,
   runSearch,
 } from "./search.js";
+import { createFragment } from "./state.js";
 
 /** @import { Terms } from "./fields.js" */
-/** @import { Line } from "./lines.js" */
+/** @import { FutureLines, Line } from "./lines.js" */
 /** @import { State } from "./state.js" */
 
 const FIRST_PAGE_SIZE = 100;
 const PAGE_SIZE = 500;
 const MAX_TAIL_LINE_COUNT = 1000;
+/** Few, so that a writer whose clock is ahead does not displace the lines of the others. */
+const MAX_FUTURE_LINE_COUNT = 20;
 const LIVE_INTERVAL_MS = 1000;
 const STALE_TAIL_MS = 5000;
 const FIELDS_LIFETIME_MS = 30_000;
@@ -122,11 +119,22 @@ function clearResults() {
   for (const id of ["summary", "hints", "histogram", "legend", "lines", "fields"])
     getElement(id).replaceChildren();
   getElement("more").hidden = true;
+  setResultLabel("lines", undefined);
+  setResultLabel("fields", undefined);
+}
+
+/** Shows that a cancelled live tail is off, without starting a search. */
+function showStoppedTail() {
+  history.replaceState(null, "", createFragment({ isLive: false }));
+  getElement("live").ariaPressed = "false";
+  getElement("pause").hidden = true;
 }
 
 class Results {
   /** @type {Line[]} */
   lines = [];
+  /** @type {FutureLines | undefined} */
+  futureLines;
   /** @type {Map<string, string>} */
   fields = new Map();
   /** @type {Set<string>} The fields whose aggregation the mapping of some index refuses. */
@@ -144,7 +152,7 @@ class Results {
    * @param {AbortSignal} viewSignal
    */
   constructor(state, viewSignal) {
-    const { signal, endProgress } = showProgress(viewSignal);
+    const { signal, endProgress } = showProgress(viewSignal, state.isLive ? showStoppedTail : undefined);
     this.endProgress = endProgress;
     this.state = state;
     this.pinnedState = state;
@@ -192,7 +200,10 @@ class Results {
     const reloadBreakdowns = () =>
       this.searchWithBreakdowns(this.pinnedState, { size: 0 }).then(
         (result) => {
-          hideErrorBanner();
+          hideErrorMessage();
+          const label = createResultLabel(this.state, result);
+          label?.prepend("Fields: ");
+          setResultLabel("fields", label);
           result.renderBreakdowns();
         },
         (error) => this.reportError(error),
@@ -206,8 +217,8 @@ class Results {
   /** @param {unknown} error */
   reportError(error) {
     if (this.signal.aborted) return;
-    showError("The search failed.", error);
-    if (error instanceof Error && error.cause === 503) offerStaleResults(this.state);
+    const notice = showError("The search failed.", error);
+    if (error instanceof Error && error.cause === 503) offerStaleResults(this.state, notice);
   }
 
   /**
@@ -265,6 +276,22 @@ class Results {
     return { response, lines: response.isPartial ? mergePartialTail(hits, shownLines) : hits };
   }
 
+  /**
+   * A writer's clock can be ahead, and a live tail must show its lines as they arrive.
+   * @param {string} from The end of the time range that the poll covered.
+   * @returns {Promise<FutureLines>}
+   */
+  async searchFutureLines(from) {
+    const options = {
+      size: MAX_FUTURE_LINE_COUNT,
+      sort: createSort("desc"),
+      version: true,
+      track_total_hits: true,
+    };
+    const { hits } = await runSearch({ ...this.state, from, to: "" }, options, this.signal);
+    return { lines: hits.hits, count: hits.total.value };
+  }
+
   /** Whether a poll that was in flight at "Pause", or ends during a click, must leave the view unchanged. */
   isViewFrozen() {
     return this.state.isLive && (this.isPaused || isPointerDown()) && this.matchCount !== undefined;
@@ -308,14 +335,19 @@ class Results {
     if (!result) return this.loadFirstPage();
     const { response, lines } = result;
     const { hits, aggregations, took, isPartial, _shards } = response;
-    if (!isPartial) hideBanner();
+    const pinnedState = aggregations?.bounds ? pinTimeRange(state, aggregations) : state;
+    const hasOpenEnd = state.isLive && state.to === "now" && !isPartial;
+    const futureLines = hasOpenEnd ? await this.searchFutureLines(pinnedState.to) : undefined;
+    hideMessage();
     this.endProgress();
     if (this.isViewFrozen()) return;
+    setResultLabel("lines", createResultLabel(state, response));
+    setResultLabel("fields", undefined);
     this.closeReader();
     response.renderBreakdowns();
     const total = hits.total.value;
     this.matchCount = total;
-    this.pinnedState = total > 0 && !isPartial ? pinTimeRange(state, aggregations) : state;
+    this.pinnedState = pinnedState;
     const title = `${isPartial ? "At least " : ""}${formatCount(total)} ${total === 1 ? "line" : "lines"}`;
     const detail = ` in ${took} ms · ${histogram.interval} per bar · UTC`;
     getElement("summary").replaceChildren(
@@ -336,7 +368,13 @@ class Results {
     const keepsOldestMatch = this.hasOldestMatch && lines.length < MAX_TAIL_LINE_COUNT;
     this.hasOldestMatch = keepsOldestMatch || (!isPartial && lines.length >= total);
     this.lines = lines;
-    renderLines(lines, this.fields, state.isLive && !this.hasOldestMatch ? total - lines.length : 0);
+    this.futureLines = futureLines;
+    renderLines(
+      lines,
+      this.fields,
+      state.isLive && !this.hasOldestMatch ? total - lines.length : 0,
+      futureLines,
+    );
     getElement("more").hidden = this.lines.length >= total;
     if (total === 0 && !isPartial && !state.isLive) {
       // The result is complete without the hint.
@@ -390,9 +428,9 @@ class Results {
     }
     // The live tail has resumed and replaced the list.
     if (reader !== this.reader) return reader.closePointInTime();
-    hideErrorBanner();
+    hideErrorMessage();
     this.lines = [...reader.hits];
-    renderLines(this.lines, this.fields);
+    renderLines(this.lines, this.fields, 0, this.futureLines);
     getElement("more").hidden = reader.isComplete;
     if (reader.isComplete && this.lines.length < (this.matchCount ?? 0)) {
       showBanner(

@@ -1,8 +1,9 @@
 // Turns the page's state into search requests.
 
 import { createIndexPath, fetchJson, getServerTime } from "./api.js";
+import { createNotice } from "./banner.js";
 import { SERIES_COUNT } from "./chart.js";
-import { createElement, getElement, showBanner } from "./dom.js";
+import { createElement } from "./dom.js";
 import { formatTime } from "./format.js";
 import { createLevelAggregation } from "./levels.js";
 import { updateState } from "./state.js";
@@ -43,6 +44,16 @@ export function parseTime(text) {
 }
 
 /**
+ * Throws unless the time range is valid.
+ * @param {State} state
+ */
+function computeSpanMs(state) {
+  const spanMs = parseTime(state.to) - parseTime(state.from);
+  if (spanMs <= 0) throw new Error(`The start "${state.from}" is not before the end "${state.to}".`);
+  return spanMs;
+}
+
+/**
  * The server resolves a relative time, since the browser's clock may be wrong.
  * @param {string} text
  * @param {number} offsetMs Added to an absolute time.
@@ -67,8 +78,7 @@ export function createSort(order) {
  * @param {string} [splitField]
  */
 export function createHistogramRequest(state, levelFields, splitField) {
-  const spanMs = parseTime(state.to) - parseTime(state.from);
-  if (spanMs <= 0) throw new Error(`The start "${state.from}" is not before the end "${state.to}".`);
+  const spanMs = computeSpanMs(state);
   const interval =
     INTERVALS.split(" ").find((text) => spanMs / parseDuration(text) <= MAX_BUCKET_COUNT) ?? "3650d";
   const aggregation = {
@@ -87,34 +97,77 @@ export function createHistogramRequest(state, levelFields, splitField) {
   return { interval, intervalMs: parseDuration(interval), aggregations: { volume: aggregation, split } };
 }
 
-/** @param {State} state */
+/** @param {State} state If `to` is empty, the time range has no end. */
 export function createQuery(state) {
   /** @param {boolean} isExcluded */
   const listClauses = (isExcluded) =>
     state.filters
-      .filter((filter) => filter.isExcluded === isExcluded)
-      .map(({ field, value }) => ({ match_phrase: { [field]: value } }));
-  const range = { range: { "@timestamp": { gte: createBound(state.from), lt: createBound(state.to) } } };
+      .filter((filter) => Boolean(filter.isExcluded) === isExcluded)
+      .map(({ field, value, isPattern }) =>
+        isPattern ? { category: { fields: field.split(","), value } } : { match_phrase: { [field]: value } },
+      );
+  const range = {
+    range: {
+      "@timestamp": { gte: createBound(state.from), lt: state.to ? createBound(state.to) : undefined },
+    },
+  };
   const options = { query: state.query, default_operator: "AND", match_fragments: true, now: state.nowMs };
   const text = state.query.trim() ? [{ query_string: options }] : [];
   return { bool: { filter: [range, ...text, ...listClauses(false)], must_not: listClauses(true) } };
 }
 
 /**
- * Adds a button to the banner of a search that could not reach all of its data.
+ * Adds a button to the notice of a search that could not reach all of its data.
  * @param {State} state
+ * @param {HTMLElement} notice
  */
-export function offerStaleResults(state) {
+export function offerStaleResults(state, notice) {
   if (state.allowsStale) return;
   const button = createElement("button", "", "Show stale results");
   button.onclick = () => updateState({ allowsStale: true });
-  getElement("banner").append(" ", button);
+  notice.append(" ", button);
 }
 
 /**
- * Shows the banner if the result is partial.
+ * A number of seconds that advances for as long as it is on the page.
+ * @param {number} time By the browser's clock.
+ */
+function createAgeElement(time) {
+  const element = Object.assign(createElement("span", ""), { ariaLive: "off" });
+  const renderAge = () => element.replaceChildren(String(Math.ceil((Date.now() - time) / 1000)));
+  const timer = setInterval(() => (element.isConnected ? renderAge() : clearInterval(timer)), 1000);
+  renderAge();
+  return element;
+}
+
+/**
+ * The label of a stale or partial result, or undefined for a complete one.
  * @param {State} state
- * @param {object} options The members of the request other than `query`.
+ * @param {any} response From `runSearch`.
+ */
+export function createResultLabel(state, response) {
+  if (!response.isPartial) return;
+  /** @type {{total: number, failed: number, failures?: {reason: {reason: string, age_ms?: number}}[]}} */
+  const { total, failed, failures = [] } = response._shards;
+  const agesMs = failures.flatMap((failure) => failure.reason.age_ms ?? []);
+  if (agesMs.length > 0) {
+    const omission =
+      agesMs.length < failures.length || response.timed_out ? " Some data could not be read at all." : "";
+    const age = createAgeElement(Date.now() - Math.max(...agesMs));
+    return createNotice("warning", "Stale result.", "It shows the data of up to ", age, ` s ago.${omission}`);
+  }
+  const cause = response.timed_out ? "The search timed out" : `${failed} of ${total} shards failed`;
+  const reasons = [...new Set(failures.map((failure) => failure.reason.reason))].slice(0, 3).join("; ");
+  const detail = `${cause}, so lines may be missing and counts too low. ${reasons}`;
+  const label = createNotice("warning", "Partial result.", detail);
+  if (failed > 0) offerStaleResults(state, label);
+  return label;
+}
+
+/**
+ * The caller must label the result that it shows, with `createResultLabel`.
+ * @param {State} state
+ * @param {object} options The members of the request. They can replace the `query` of `state`.
  * @param {AbortSignal} signal
  */
 export async function runSearch(state, options, signal) {
@@ -123,29 +176,7 @@ export async function runSearch(state, options, signal) {
     `_search?allow_partial_search_results=true${state.allowsStale ? "&allow_stale_results=true" : ""}`,
   );
   const response = await fetchJson(path, signal, { query: createQuery(state), ...options });
-  /** @type {{total: number, failed: number, failures?: {reason: {reason: string, age_ms?: number}}[]}} */
-  const { total, failed, failures = [] } = response._shards;
-  const isPartial = failed > 0 || response.timed_out;
-  const agesMs = failures.flatMap((failure) => failure.reason.age_ms ?? []);
-  if (agesMs.length > 0) {
-    const omission =
-      agesMs.length < failures.length || response.timed_out ? " Some data could not be read at all." : "";
-    showBanner(
-      "warning",
-      "Stale result.",
-      `It shows the data of up to ${Math.ceil(Math.max(...agesMs) / 1000)} s ago.${omission}`,
-    );
-  } else if (isPartial) {
-    const cause = response.timed_out ? "The search timed out" : `${failed} of ${total} shards failed`;
-    const reasons = [...new Set(failures.map((failure) => failure.reason.reason))].slice(0, 3).join("; ");
-    showBanner(
-      "warning",
-      "Partial result.",
-      `${cause}, so lines may be missing and counts too low. ${reasons}`,
-    );
-    if (failed > 0) offerStaleResults(state);
-  }
-  return { ...response, isPartial };
+  return { ...response, isPartial: response._shards.failed > 0 || response.timed_out };
 }
 
 /**
@@ -169,6 +200,21 @@ export function pinTimeRange(state, aggregations) {
   const [{ from, to }] = aggregations.bounds.buckets;
   const nowMs = state.nowMs ?? aggregations.now.buckets[0].from;
   return { ...state, from: formatTime(from), to: formatTime(to), nowMs };
+}
+
+/**
+ * `pinTimeRange` for a request that cannot return its bounds. The browser's clock may be wrong.
+ * @param {State} state
+ * @param {AbortSignal} signal
+ */
+export async function fetchPinnedState(state, signal) {
+  // `-*` selects no index, so the search reads no data.
+  const { aggregations } = await fetchJson("/-*/_search", signal, {
+    size: 0,
+    aggs: createBoundsAggregation(state),
+  });
+  computeSpanMs(state);
+  return pinTimeRange(state, aggregations);
 }
 
 /** Reads the matches of a search from one point in time, so that no write omits or repeats a line. */
@@ -226,8 +272,9 @@ export class LineReader {
 /**
  * @param {string} index
  * @param {AbortSignal} signal
- * @returns {Promise<{fields: Map<string, string>, nonStringFields: Set<string>}>} For each field, the name to
- *   aggregate on, or "" if it has none, and the fields that have none of `STRING_TYPES` in some index.
+ * @returns {Promise<{fields: Map<string, string>, nonStringFields: Set<string>, objectFields: Set<string>}>} For each
+ *   field, the name to aggregate on, or "" if it has none; the fields that have none of `STRING_TYPES` in some index; and
+ *   those that are objects in every index.
  */
 export async function fetchFields(index, signal) {
   /** @type {{fields: Record<string, Record<string, {aggregatable: boolean}>>}} */
@@ -241,6 +288,9 @@ export async function fetchFields(index, signal) {
     fields: new Map(names.map((name) => [name.replace(/\.keyword$/, ""), isAggregatable(name) ? name : ""])),
     nonStringFields: new Set(
       names.filter((name) => Object.keys(fields[name]).some((type) => !STRING_TYPES.includes(type))),
+    ),
+    objectFields: new Set(
+      names.filter((name) => Object.keys(fields[name]).every((type) => ["object", "nested"].includes(type))),
     ),
   };
 }

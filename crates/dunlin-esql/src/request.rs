@@ -78,6 +78,7 @@ pub fn parse_request(body: &[u8], now: Timestamp) -> Result<EsqlRequest> {
         ])?;
         object.take_choice("locale", &[("en", ()), ("en-us", ())])?;
         object.take_choice("time_zone", &[("utc", ()), ("z", ())])?;
+        let now = object.take_integer("now")?.map_or(now, dunlin_core::convert_from_milliseconds);
         let mut parameters = Parameters::default();
         for mut node in object.take_node("params").into_iter().flat_map(Node::iterate_elements) {
             if node.is_object() {

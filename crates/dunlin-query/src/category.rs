@@ -5,6 +5,9 @@
 
 use dunlin_segment::visit_token_spans;
 
+use crate::table::{DataType, Expression, Function, InputField, Scan, Stage};
+use crate::{BinaryOperator, Query, Value};
+
 const MAX_WORD_COUNT: usize = 100;
 /// A token of this many letters from `a` to `f` is an identifier that happens to have no digit.
 const MIN_HEXADECIMAL_LENGTH: usize = 8;
@@ -61,6 +64,25 @@ fn append_escaped(text: &str, output: &mut String) {
 pub fn list_category_words(category: &str) -> impl Iterator<Item = String> {
     let words = category.strip_prefix(ANY_TEXT).and_then(|words| words.strip_suffix(ANY_TEXT));
     words.into_iter().flat_map(|words| words.split(WORD_SEPARATOR)).map(|word| word.replace('\\', ""))
+}
+
+/// Matches the rows in which the first of `field_names` that has a category has `category`. If that is empty, it matches
+/// the rows in which none has one.
+pub fn create_category_query(field_names: &[String], category: String) -> Query {
+    let create_constant = |text| Expression::Constant(Value::String(text).into());
+    let categories = (0..field_names.len()).map(|slot| {
+        let text = Expression::Call(Function::Convert(DataType::Keyword), vec![Expression::Column(slot)]);
+        Expression::Call(Function::Categorize, vec![text])
+    });
+    let first_category =
+        Expression::Call(Function::Coalesce, categories.chain([create_constant(String::new())]).collect());
+    let condition = Expression::Call(
+        Function::Compare(BinaryOperator::Equal),
+        vec![first_category, create_constant(category)],
+    );
+    let fields =
+        field_names.iter().enumerate().map(|(slot, name)| InputField::new(name, DataType::Mixed, slot));
+    Scan { fields: fields.collect(), stages: vec![Stage::Filter(condition)] }.into()
 }
 
 #[cfg(test)]

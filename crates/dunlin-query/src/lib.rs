@@ -29,7 +29,7 @@ pub mod table;
 mod value;
 
 pub use binding::{BoundRequest, BoundSchema};
-pub use category::list_category_words;
+pub use category::{create_category_query, list_category_words};
 pub use cursor::{CursorKey, TypeConflict};
 pub use execute::{HitMode, IndexedRows, ReadStrategy, RunMatches, RunResult, SegmentContext};
 pub use finalize::MAX_RESULT_VALUES;

@@ -95,6 +95,7 @@ impl QueryParser {
             "bool" => Self::read_bool,
             "constant_score" => Self::read_constant_score,
             "dis_max" => Self::read_dis_max,
+            "category" => term_level::read_category,
             "ids" => term_level::read_ids,
             "exists" => term_level::read_exists,
             "terms" => term_level::read_terms,

@@ -9,6 +9,8 @@ use super::options::{
 use super::{QueryOrigin, QueryParser};
 use crate::json::{Node, ObjectReader};
 
+const MAX_CATEGORY_FIELD_COUNT: usize = 16;
+
 fn read_bounded_list<'a, T>(node: Node<'a>, read: impl FnMut(Node<'a>) -> Result<T>) -> Result<Vec<T>> {
     match node.iterate_elements().len() {
         ..=MAX_TERM_COUNT => node.read_list(read),
@@ -40,6 +42,16 @@ pub(super) fn read_ids(_: &QueryParser, object: &mut ObjectReader, _: usize) -> 
 
 pub(super) fn read_exists(_: &QueryParser, object: &mut ObjectReader, _: usize) -> Result<Query> {
     Ok(Query::from_predicate(object.require_node("field")?.read_text()?, Predicate::Exists))
+}
+
+pub(super) fn read_category(parser: &QueryParser, object: &mut ObjectReader, _: usize) -> Result<Query> {
+    let node = object.require_node("fields")?;
+    let names = node.read_strings()?;
+    if !(1..=MAX_CATEGORY_FIELD_COUNT).contains(&names.len()) {
+        return Err(node.create_invalid_error(format_args!("expected 1 to {MAX_CATEGORY_FIELD_COUNT} names")));
+    }
+    parser.count_fields(&Vec::from_iter(names.iter().map(|name| FieldPattern::from_name(name))))?;
+    Ok(dunlin_query::create_category_query(&names, object.require_node("value")?.read_string()?))
 }
 
 pub(super) fn read_terms(parser: &QueryParser, object: &mut ObjectReader, _: usize) -> Result<Query> {

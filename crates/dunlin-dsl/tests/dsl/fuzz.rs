@@ -71,6 +71,7 @@ fn build_seed_bodies() -> Vec<Value> {
         json!({"query": {"query_string": {"query": "a:(b OR \"c d\"~2)^3 -e* /f.+/ g:[1 TO now/d} h~1 i:>=2", "fields": ["m^2"], "minimum_should_match": "2<75%"}}}),
         json!({"query": {"query_string": {"query": "(a.b:1 OR 10.0.0.1:80) - http://c/d* e(f) \"for user\" g::h", "match_fragments": true}}, "highlight": {"fields": {"*": {}}}}),
         json!({"query": {"simple_query_string": {"query": "a + (\"b c\"~1 | -d*) e~2 \\f", "flags": "ALL"}}, "highlight": {"fields": {"*": {"fragment_size": 5, "no_match_size": 3}}}}),
+        json!({"query": {"category": {"fields": ["message", "n"], "value": ".*?card.*?"}}}),
         json!({"query": {"match": {"message": "card for user"}}, "highlight": {"fields": {"message": {"fragment_size": 7, "number_of_fragments": 2}}}}),
         json!({"query": {"bool": {"filter": [{"range": {"t": {"gte": "02 Jan 26 3:04 PM +01:00||-1M/w", "format": "dd MMM yy h:mm a XXX||epoch_second"}}}, {"regexp": {"r": {"value": "a[b-c]&~d", "flags": "NONE"}}}, {"fuzzy": {"f": {"value": "a", "fuzziness": "AUTO:3,6"}}}]}}}),
         json!({"sort": [{"t": {"missing": "2026-01-02T03:04:05.678Z"}}], "search_after": [1], "size": 5, "timeout": "5s", "_source": {"includes": ["h*.name"], "excludes": ["n"]}, "fields": ["*", {"field": "n", "format": "0.00"}, {"field": "seen", "format": "YYYY-'W'ww-e SSS z"}]}),

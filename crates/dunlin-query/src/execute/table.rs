@@ -8,9 +8,10 @@ use super::group::{GroupReader, StoredColumn, ValueColumn};
 use super::row_classes::RowClassifier;
 use super::rows::Rows;
 use super::state::CollectContext;
-use crate::plan::field::Source;
+use crate::plan::field::{KEYWORD, Source};
 use crate::plan::table::ScanPlan;
 use crate::table::batch::{Batch, Codes, Column};
+use crate::table::equivalence::{RowEquivalence, SharedPart};
 use crate::table::field::ValueReader;
 use crate::table::partial::PartialTable;
 use crate::table::{
@@ -206,6 +207,18 @@ fn is_regular_type(value_type: ValueType, data_type: DataType) -> bool {
     }
 }
 
+/// Lets the texts of one template share a code in each column of which `scan` reads only the category.
+fn apply_template_codes(scan: &Scan, columns: &mut FieldColumns) {
+    let Some(equivalence) = RowEquivalence::from_scan(scan, None) else { return };
+    for (stored, part) in columns.iter_mut().zip(equivalence.shared_parts) {
+        for column in stored.iter_mut().filter(|_| part == SharedPart::Category) {
+            if *column.conversion == KEYWORD && !column.may_be_multi_valued() {
+                *column = column.clone().with_template_codes();
+            }
+        }
+    }
+}
+
 impl ScanPlan<ComputedFilter> {
     /// Whether the filter matches every row, judged without opening a column. `find_columns` lists those of a path.
     pub(super) fn matches_all_rows<'a, Columns: IntoIterator<Item = ColumnInfo<'a>>>(
@@ -237,7 +250,7 @@ impl GroupReader<'_> {
         candidates: &Bitmap,
     ) -> Result<Bitmap> {
         let (ComputedFilter { scan, regular_outcome }, old_miss_count) = (&plan.request, self.miss_count);
-        let (columns, orders) = open_fields(self, plan)?;
+        let (mut columns, orders) = open_fields(self, plan)?;
         let are_regular =
             scan.fields.iter().zip(&columns).all(|(field, stored)| is_regular(stored, field.data_type));
         let mut matches = Bitmap::new_empty(candidates.len());
@@ -248,6 +261,9 @@ impl GroupReader<'_> {
             Some(true) => return Ok(candidates.clone()),
             Some(false) => return Ok(matches),
             None => {}
+        }
+        if !self.scans_rows {
+            apply_template_codes(scan, &mut columns);
         }
         let rows = Rows::Masked { bitmap: candidates, start: 0, end: candidates.len() };
         visit_batches((scan, &[]), (&columns, &orders, &plan.readers), rows, |rows, mut batch, stages| {

@@ -4,7 +4,7 @@ use dunlin_core::{Timestamp, find_millisecond_end, find_millisecond_start};
 use dunlin_date::Interval;
 
 use super::{
-    AggregateFunction, Cell, DataType, Expression, Function, InputField, Slot, Stage, TableAggregation,
+    AggregateFunction, Cell, DataType, Expression, Function, InputField, Scan, Slot, Stage, TableAggregation,
     TableOutput,
 };
 use crate::{SortOrder, Value};
@@ -32,10 +32,9 @@ pub(crate) struct RowEquivalence<'a> {
 }
 
 impl<'a> RowEquivalence<'a> {
-    /// `time_slot` is that of the field by which rows are stored. `None` if `table` needs every row.
-    pub fn new(table: &'a TableAggregation, time_slot: Option<Slot>) -> Option<Self> {
-        let TableOutput::Groups { grouping, .. } = &table.output else { return None };
-        let fields = &table.scan.fields;
+    /// The rows that the stages of `scan` cannot tell apart.
+    pub fn from_scan(scan: &'a Scan, time_slot: Option<Slot>) -> Option<Self> {
+        let fields = &scan.fields;
         let mut equivalence = Self {
             fields,
             time_slot,
@@ -44,12 +43,19 @@ impl<'a> RowEquivalence<'a> {
             intervals: Vec::new(),
             time_ends: [false; 2],
         };
-        for stage in &table.scan.stages {
+        for stage in &scan.stages {
             match stage {
                 Stage::Expand { input, .. } => equivalence.add_slot(*input, SharedPart::Value)?,
                 _ => equivalence.add_expression(stage.get_expression()?)?,
             }
         }
+        Some(equivalence)
+    }
+
+    /// `time_slot` is that of the field by which rows are stored. `None` if `table` needs every row.
+    pub fn new(table: &'a TableAggregation, time_slot: Option<Slot>) -> Option<Self> {
+        let TableOutput::Groups { grouping, .. } = &table.output else { return None };
+        let mut equivalence = Self::from_scan(&table.scan, time_slot)?;
         let filters = grouping.aggregates.iter().filter_map(|aggregate| aggregate.filter);
         for slot in grouping.keys.iter().map(|key| key.0).chain(filters) {
             equivalence.add_slot(slot, SharedPart::Value)?;

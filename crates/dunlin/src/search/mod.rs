@@ -28,7 +28,7 @@ use crate::console::eprintln;
 const PAGE_SIZE: usize = 2_000;
 pub const MAX_PAGE_BYTES: usize = 64 << 20;
 /// Represents the sort value `null`: `@timestamp` is a field alias, and the line lacks its target.
-const MISSING_TIME: i128 = i128::MIN;
+pub const MISSING_TIME: i128 = i128::MIN;
 /// The start of 1971. A smaller sort value may be from a `@timestamp` alias of a `long` in seconds, milliseconds or
 /// microseconds.
 const MIN_UNAMBIGUOUS_NANOSECONDS: u128 = 365 * 86_400 * 1_000_000_000;
@@ -361,7 +361,11 @@ async fn fetch_server_time(client: &ClusterClient) -> Result<i64> {
 pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     let SearchArguments { selection, since, until, .. } = &arguments;
     ensure!(since.zip(*until).is_none_or(|(start, end)| start < end), "--since is not before --until");
-    let client = ClusterClient::new(&arguments.cluster)?;
+    let needs_complete_result = arguments.all || arguments.context > 0;
+    let mut client = ClusterClient::new(&arguments.cluster)?;
+    if needs_complete_result {
+        client = client.refuse_stale_results();
+    }
     let mut writer = match arguments.csv {
         true => {
             HitWriter::new(OutputFormat::Csv(CsvWriter::new().context("cannot create a temporary file")?))
@@ -377,6 +381,7 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     let parameter = if arguments.allow_stale { "allow_stale_results=true" } else { "wait_for_writes=true" };
     let offer_stale_results = |error: &anyhow::Error| {
         if !arguments.allow_stale
+            && !needs_complete_result
             && format!("{error:#}").contains(&StatusCode::SERVICE_UNAVAILABLE.to_string())
         {
             eprintln!("hint: --allow-stale searches the data that the cluster still has");

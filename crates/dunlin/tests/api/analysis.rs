@@ -34,6 +34,16 @@ async fn groups_messages_by_pattern(client: Client) {
     assert_eq!(run_aggregation(&client, "patterns", aggregation).await, expected);
     let aggregation = json!({"categorize_text": {"field": "message", "similarity_threshold": 70}});
     assert_refusal(&client, "patterns", aggregation, "similarity_threshold").await;
+    for (value, expected_count) in [(r".*?z\.a.+?took.*?", 3), (".*?disk.*?", 0), (".*?", 1)] {
+        let query = json!({"query": {"category": {"fields": ["absent", "message", "id"], "value": value}}});
+        assert_eq!(
+            client.fetch_json("POST /patterns/_count", query).await["count"],
+            expected_count,
+            "{value}"
+        );
+    }
+    let query = json!({"query": {"category": {"fields": [], "value": ""}}});
+    client.assert_error("POST /patterns/_count", query, 400, "1 to 16").await;
 }
 
 async fn scores_terms_against_all_times(client: Client) {

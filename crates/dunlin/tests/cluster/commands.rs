@@ -371,6 +371,39 @@ async fn tail_prints_lines_that_leave_a_count_unchanged() {
     assert!(tokio::time::timeout(Duration::from_secs(2), lines.next_line()).await.is_err());
 }
 
+#[tokio::test]
+async fn tail_prints_new_lines_without_the_target_of_the_time_alias() {
+    let cluster = DevCluster::start(&SMALL_CLUSTER).await;
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let properties = json!({"time": {"type": "date"}, "@timestamp": {"type": "alias", "path": "time"}});
+    for index in ["live-0", "live-1"] {
+        let body = json!({"settings": {"number_of_shards": 2}, "mappings": {"properties": properties}});
+        let request = client.put(format!("{}/{index}", cluster.api.url)).body(body.to_string());
+        assert!(request.send().await.unwrap().status().is_success());
+    }
+    // `live-2` has no alias, so its lines get their arrival time.
+    let write_lines = async |numbers: std::ops::Range<u64>, index_count: u64, time: Option<String>| {
+        let format_line = |number| {
+            let action =
+                json!({"index": {"_index": format!("live-{}", number % index_count), "_id": number}});
+            format!("{action}\n{}\n", json!({"time": time, "number": number}))
+        };
+        let request = client
+            .post(format!("{}/_bulk", cluster.api.url))
+            .body(String::from_iter(numbers.map(format_line)));
+        assert!(request.send().await.unwrap().text().await.unwrap().contains(r#""errors":false"#));
+    };
+    write_lines(0..3, 1, None).await;
+    write_lines(3..4, 1, Some(Timestamp::now().to_string())).await;
+    let mut child = spawn_command(&cluster.api.url, &["tail", "--json", "--since", "1h"]);
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    assert_printed_numbers(&mut lines, 3..4).await;
+    for (numbers, index_count) in [(4..34, 3), (34..11_000, 1), (11_000..11_001, 2)] {
+        write_lines(numbers.clone(), index_count, None).await;
+        assert_printed_numbers(&mut lines, numbers).await;
+    }
+}
+
 /// Asserts that the next lines hold `numbers`, in any order.
 async fn assert_printed_numbers(lines: &mut Lines<BufReader<ChildStdout>>, numbers: std::ops::Range<u64>) {
     let mut printed_numbers = BTreeSet::new();

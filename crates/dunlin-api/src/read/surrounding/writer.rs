@@ -17,6 +17,10 @@ pub(super) const MAX_FIELD_COUNT: usize = 16;
 const OTHER_PARTY_WORDS: &str = "alert backend client database db dest destination dns dst err error event exception \
     header headers http involvedobject net object peer proxy redis remote req request res response subject target \
     upstream uri url virtual";
+/// The words that can precede the writer's host in a path. Any service can be a peer, so no list of those is complete.
+const OWN_HOST_WORDS: &str = "agent app application attributes beat computer container context ctx custom data device \
+    docker extra fields host info instance k8s kubernetes labels local log logger machine mdc meta metadata my node \
+    origin os pod process properties reporting resource self sender server service source src sys syslog system tags vm";
 
 pub(super) fn list_field_values(source: &str, is_listed: impl Fn(&str) -> bool) -> FieldValues {
     let mut values = FieldValues::new();
@@ -39,20 +43,43 @@ fn split_words(path: &str) -> Vec<String> {
 
 fn is_candidate_path(path: &str) -> bool {
     let words = split_words(path);
-    words.last().is_some_and(|word| matches!(word.as_str(), "host" | "pod" | "container"))
-        && !words.iter().any(|word| OTHER_PARTY_WORDS.split(' ').any(|other| other == word))
+    let is_listed = |list: &str, word: &str| list.split(' ').any(|listed_word| listed_word == word);
+    let has_writer_name = match &words[..] {
+        [.., prefix, word] if word == "host" => is_listed(OWN_HOST_WORDS, prefix),
+        [.., word] => matches!(word.as_str(), "host" | "pod" | "container"),
+        [] => false,
+    };
+    has_writer_name && !words.iter().any(|word| is_listed(OTHER_PARTY_WORDS, word))
+}
+
+fn has_last_word(path: &str, expected_word: &str) -> bool {
+    split_words(path).last().is_some_and(|word| word == expected_word)
 }
 
 /// The fields of `source` that may name its writer.
 pub(super) fn list_candidates(source: &str) -> FieldValues {
     let mut candidates = list_field_values(source, is_candidate_path);
-    // A pod implies its host, so a field such as `nginx.host` beside one names another host.
-    let has_pod = candidates.iter().any(|(path, texts)| {
-        split_words(path).last().is_some_and(|word| word == "pod")
-            && texts.iter().any(|text| !matches!(text.as_str(), "" | "-"))
+    if candidates.is_empty() {
+        // Without another writer, `event` is the envelope of the whole record, and not its subject.
+        candidates =
+            list_field_values(source, |path| path.strip_prefix("event.").is_some_and(is_candidate_path));
+    }
+    let set_paths =
+        candidates.iter().filter(|(_, texts)| texts.iter().any(|text| !matches!(text.as_str(), "" | "-")));
+    let set_paths = Vec::from_iter(set_paths.map(|(path, _)| path.to_ascii_lowercase()));
+    let has_pod = set_paths.iter().any(|path| has_last_word(path, "pod"));
+    let is_id = |path: &str| path.to_ascii_lowercase().ends_with("id");
+    // A restart changes a container's id, and not its name. A name from another object is unique only within a pod.
+    let has_name = |id_path: &str| {
+        let mut name_paths = set_paths.iter().filter(|path| has_last_word(path, "container") && !is_id(path));
+        name_paths.any(|path| has_pod || split_words(path) == split_words(id_path))
+    };
+    candidates.retain(|path, _| match &split_words(path)[..] {
+        // A pod implies its host, so a field such as `server.host` beside one names another host.
+        [_, .., word] if word == "host" => !has_pod,
+        [.., word] if word == "container" => !(is_id(path) && has_name(path)),
+        _ => true,
     });
-    candidates
-        .retain(|path, _| !(has_pod && matches!(&split_words(path)[..], [_, .., word] if word == "host")));
     candidates.into_iter().take(MAX_FIELD_COUNT).collect()
 }
 
@@ -110,10 +137,27 @@ mod tests {
             (r#"{"container":{"uid":1000},"meta":{"host":"a"}}"#, "container.uid meta.host"),
             (r#"{"k8s_pod_name":"p","event":{"pod":{"name":"q"}}}"#, "k8s_pod_name"),
             (r#"{"docker_container_id":"1","alert.container_name":"c"}"#, "docker_container_id"),
+            (r#"{"smtp.host":"b","ldap":{"hostname":"c"},"kafka_host":"d"}"#, ""),
+            (r#"{"event":{"pod":"p","db":{"host":"b"}}}"#, "event.pod"),
+            (r#"{"container":{"name":"c","id":"1"}}"#, "container.name"),
+            (r#"{"container":{"name":"","id":"1"}}"#, "container.id container.name"),
+            (r#"{"CONTAINER_NAME":"c","CONTAINER_ID":"1"}"#, "CONTAINER_NAME"),
+            (
+                r#"{"k8s.pod.name":"p","k8s.container.name":"c","container.id":"1"}"#,
+                "k8s.container.name k8s.pod.name",
+            ),
             (r#"{"host":["a", 2, null],"http_host":"b","virtual_host":"c"}"#, "host"),
         ] {
             assert_eq!(select_paths(source, &[(source, 1)]), expected_paths, "{source}");
         }
+    }
+
+    /// Expected failure: see `journal/bugs/context-misidentifies-writer.md`.
+    #[test]
+    #[should_panic(expected = "no field was selected")]
+    fn selects_host_with_an_unknown_prefix() {
+        let source = r#"{"acme.host":"a"}"#;
+        assert_eq!(select_paths(source, &[(source, 1)]), "acme.host", "no field was selected");
     }
 
     #[test]

@@ -11,6 +11,8 @@
 //! The histogram counts a line with several times in the bucket of each, even before the start. Only the bucket of its
 //! least time, which is its sort value, prints it. If that bucket is unknown or evicted, each bucket does.
 
+mod untimed_lines;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
@@ -18,6 +20,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use serde_json::{Value, json};
 
+use self::untimed_lines::UntimedLines;
 use crate::client::{ClusterArguments, ClusterClient};
 use crate::console::eprintln;
 use crate::search::{
@@ -327,6 +330,7 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
     let mut output = TailOutput { writer: selection.create_writer(), printed_lines };
     let mut buckets = BTreeMap::<i64, BucketProgress>::new();
     let mut scan = ShardScan::default();
+    let mut untimed_lines = UntimedLines::skip_existing(&client, selection).await?;
     loop {
         scan.invalidate_stale_buckets(
             &client,
@@ -377,6 +381,7 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
                     .await?;
             }
         }
+        untimed_lines.write_new_hits(&client, selection, &mut output.writer).await?;
         if next_evicted_key.is_some() && evicted_key.is_none() {
             eprintln!(
                 "note: --since now moves forward; a line that arrives over 69 hours late can be omitted, \

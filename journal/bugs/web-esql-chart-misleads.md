@@ -1,0 +1,8 @@
+# The ES|QL chart misleads
+
+- **Found by** an independent model's test of the page as a new user.
+- **Symptom.** A line joined bursts 39 minutes apart. A status code was plotted as a series, and `KEEP` removed the chart. A percentile was `4264.459999999992`.
+- **Cause.** Measures were guessed from the order and types of the columns, which cannot tell `BY status` from a count.
+- **Fix.** `esql_syntax.js` reads the roles and the bucket's length from the query. A column without a known role is not plotted, nor are rows with equal keys. A missing bucket is a gap, since 0 would be wrong after a `WHERE` or for an average. The axis covers negative values. A measure loses the digits of a rounding error, and its tooltip has them.
+- **Cost.** A table without `STATS` gets no chart. The page has a tokenizer for ES|QL, because roles in the response would change Elasticsearch's format.
+- **Test.** `test_esql_chart_shows_measures_and_gaps`.
