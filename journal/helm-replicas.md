@@ -17,7 +17,7 @@ An autoscaler that acts between the `lookup` and the apply still causes a confli
 KEDA undoes 0 replicas. Its pause annotation would need a second mechanism for clusters without it, and both forget the count. `stopped=true` instead gives the pods a scheduling gate
 and the Deployments the `Recreate` strategy. The upgrade that removes the gate sets `maxSurge: 100%`, since the usual 25% would start a quarter of the pods every 30 s.
 Keeping `Recreate` for it [was a bug](bugs/rollout-restart-stops-tier.md).
-It costs one pending pod per replica.
+The stopped template also names a priority class that does not exist, so no pod is created. The Deployments report `FailedCreate` meanwhile.
 
 ## Zones
 

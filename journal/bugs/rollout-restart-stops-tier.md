@@ -4,6 +4,7 @@
 - **Symptom.** After `stopped=true` and `stopped=false`, `kubectl rollout restart` left 0 of 6 pods.
 - **Cause.** The start used the `Recreate` strategy, and only a later `helm upgrade` replaced it.
 - **Fix.** The start is a rolling update with `maxSurge: 100%` and `maxUnavailable: 0`, so the strategy that stays removes no pod before its replacement is ready.
+- **Failed attempt,** found by an independent model's test: the gated pods then stayed until new ones were ready, so under a ResourceQuota of 6 pods none started. A stopped Deployment now creates no pod.
 - **Rejected.** A hook that resets the strategy needs a Kubernetes client and a role.
 - **Cost.** Until the next `helm upgrade`, a restart starts all replacements at once, as far as machines are available.
-- **Test.** `rollout_restart_stops_tier_after_backup.py`.
+- **Tests.** `rollout_restart_stops_tier_after_backup.py` and `test_pods_spread_over_zones_and_stop_and_restart_together`.

@@ -63,6 +63,8 @@ spec:
       {{- if $.Values.stopped }}
       # Unlike 0 replicas, no autoscaler undoes this, and it keeps the count for the restart.
       schedulingGates: [{name: dunlin/stopped}]
+      # No such class exists, so no pod is created. A gated one would use up a ResourceQuota at the start.
+      priorityClassName: dunlin-stopped
       {{- end }}
       topologySpreadConstraints:
         {{- range $.Values.topologyKeys | default (list "kubernetes.io/hostname") }}
