@@ -40,8 +40,8 @@ impl Object {
             Ok(record) => return Ok(Self { number, record, path, is_damaged: false }),
             Err(error) => io::Error::other(format!("cannot read {}: {error}", path.display())),
         };
-        let Some(key) = get_key_path(&path)
-            .map_or_else(|| parse_file_name(&path)?.1, |path| fs::read_to_string(path).ok())
+        let Some(key) =
+            get_key_path(&path).map_or_else(|| parse_file_name(&path)?.1, |path| read_key_file(&path))
         else {
             return Err(error);
         };
@@ -150,13 +150,19 @@ fn parse_file_name(path: &Path) -> Option<(u64, Option<String>)> {
     Some((number, parts.next().map(|key| percent_decode_str(key).decode_utf8_lossy().into_owned())))
 }
 
-/// The file with a copy of the key, if `object_path` lacks it. Each start rewrites the copy, so it is not synchronized.
+/// The file with a copy of the key, if `object_path` lacks it. Each start repairs the copy, so it is not synchronized.
 fn get_key_path(object_path: &Path) -> Option<PathBuf> {
     parse_file_name(object_path)?.1.is_none().then(|| object_path.with_extension("key"))
 }
 
+/// The final LF shows that the file is complete.
+fn read_key_file(path: &Path) -> Option<String> {
+    fs::read_to_string(path).ok()?.strip_suffix('\n').map(str::to_owned)
+}
+
 fn write_key_file(object_path: &Path, key: &str) -> io::Result<()> {
-    get_key_path(object_path).map_or(Ok(()), |path| fs::write(path, key))
+    let path = get_key_path(object_path).filter(|path| read_key_file(path).as_deref() != Some(key));
+    path.map_or(Ok(()), |path| fs::write(path, format!("{key}\n")))
 }
 
 fn acquire_lock(path: &Path) -> io::Result<File> {
