@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| An update stored a password that a `rename`, `grok` or `uppercase` had moved past a `gsub`, and overwrote stored fields. | A condition that read a missing field was true for every processor. Only failed lines had a guard. | Only `remove`, `set` and `gsub` in place may change an update under such a condition. A later condition on that field is assumed too, and a later `gsub` of it refuses the update. |
+| An update stored a password that a `rename`, `grok` or `uppercase` had moved past a `gsub`, and overwrote stored fields. | A condition that read a missing field was true for every processor. Only failed lines had a guard. | Only `remove`, `set` and `gsub` in place may change an update under such a condition. A later condition on that field is assumed too, and a processor that reads it refuses the update. Checking only unconditional `gsub`s still leaked, as a second test found. |
 | A redaction in `on_failure` never ran. | `fail`, and a processor without its field, succeeded in a partial document. | The nearest handlers run as a check. If they would change the source, the update gets 400, and a failed line keeps only its error. |
 | A failed line kept `user_agent.original` and a full birth date. | A result in place of its source was assumed to keep the text, and removals were matched by their last key. | A removal below the target of `user_agent` affects that target. `properties` and `output_format` count as overwrites. |
 | A masked copy left the OTLP attribute `user.email`. | Only `set` wrote a key with periods that it had not read. | Every processor that overwrites does. |

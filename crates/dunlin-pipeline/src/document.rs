@@ -179,14 +179,18 @@ impl<'a> Document<'a> {
         Ok(find_descendant(&mut self.roots[path.root as usize], path, self.budget)?.map(|value| &*value))
     }
 
-    /// Whether `name` is missing here, although the stored document may have it.
+    /// Whether `name` is missing here, although the stored document may have it, or has an assumed value.
     pub fn is_unknown_variable(&mut self, name: &str) -> Result<bool> {
         Ok(self.is_partial
             && Path::parse(name).root == Root::Source
-            && self.find_value(Path::parse(name))?.is_none())
+            && (self.find_value(Path::parse(name))?.is_none() || self.has_assumed_value(Path::parse(name))))
     }
 
     pub fn copy_value(&mut self, path: Path) -> Result<Option<Value<'a>>> {
+        // The assumed change may have hidden text from this processor. A selected spelling belongs to the running one.
+        if !self.assumed_keys.is_empty() && path.spelling.is_none() && self.has_assumed_value(path) {
+            return Err(create_assumption_error());
+        }
         let path = self.select_spelling(path)?;
         if path.spelling.is_some() && !self.is_dotted_source(path)? {
             self.dotted_sources.push(path.keys.to_owned());
@@ -295,7 +299,7 @@ impl<'a> Document<'a> {
         }
     }
 
-    pub fn has_assumed_value(&self, path: Path) -> bool {
+    fn has_assumed_value(&self, path: Path) -> bool {
         path.keys.rsplit('.').next().is_some_and(|key| self.assumed_keys.contains(&key))
     }
 

@@ -40,6 +40,8 @@ fn update_is_refused_if_its_result_depends_on_a_missing_field() {
         json!([{"rename": {"field": "message", "target_field": "raw", "if": is_legacy}}, redact]),
         json!([{"grok": {"field": "message", "patterns": ["%{WORD:owner}"], "if": "ctx.owner == null"}}]),
         json!([{"uppercase": {"field": "message", "if": is_legacy}}, redact]),
+        json!([{"set": {"field": "message", "value": "-", "if": is_legacy}}, {"rename": {"field": "message", "target_field": "raw"}}]),
+        json!([{"set": {"field": "message", "value": "-", "if": is_legacy}}, {"gsub": {"field": "message", "pattern": "a", "replacement": "", "if": is_legacy}}]),
         json!([{"gsub": {"field": "message", "pattern": "e", "replacement": "E", "if": is_legacy}}, redact]),
         json!([{"gsub": {"field": "message", "target_field": "raw", "pattern": "x", "replacement": "", "if": is_legacy}}]),
         json!([{"grok": {"field": "kind", "patterns": ["^public$"], "on_failure": [remove]}}]),

@@ -5,7 +5,7 @@ use dunlin_json::ObjectReader;
 use dunlin_pattern::Regex;
 
 use super::{Compiler, FieldPair, Transform, require_text};
-use crate::document::{Document, check_length, create_assumption_error};
+use crate::document::{Document, check_length};
 use crate::removal::Removals;
 use crate::value::Value;
 
@@ -145,13 +145,6 @@ impl Transform for Substitute {
     }
 
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
-        if !document.is_condition_assumed && !document.assumed_keys.is_empty() {
-            let path = self.fields.source.name.resolve_path(document)?;
-            // The earlier change may have hidden text from the pattern.
-            if document.has_assumed_value(path) {
-                return Err(create_assumption_error());
-            }
-        }
         self.fields.convert_elements(document, |document, path, value| {
             let (text, mut output, mut copied_length) = (require_text(path, value)?, String::new(), None);
             self.pattern.visit_matches(
