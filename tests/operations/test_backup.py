@@ -226,6 +226,19 @@ def test_activate_refuses_an_early_or_incomplete_copy(cluster: Cluster) -> None:
     assert cluster.run_command("activate").returncode == 0
 
 
+def test_retire_refuses_a_copy_of_any_one_store(cluster: Cluster) -> None:
+    select_prefix(cluster, "first", "second")
+    nodes = cluster.start_nodes(*ROLES)
+    write_document(cluster, nodes[1], "logs-a", "first")
+    stop_cluster(cluster, nodes)
+    # The dates of objects have a resolution of one second.
+    time.sleep(1)
+    for name, prefixes in (("first", ("first-copy", "second")), ("second", ("first", "second-copy"))):
+        copy_objects(cluster, name, f"{name}-copy")
+        select_prefix(cluster, *prefixes)
+        assert "is a copy on which no indexer has run" in cluster.run_command("retire").stderr
+
+
 def test_move_of_three_stores_without_ids(cluster: Cluster) -> None:
     prefixes = ("first", "second", "third")
     select_prefix(cluster, *prefixes)
