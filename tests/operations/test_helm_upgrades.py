@@ -138,7 +138,9 @@ def test_pods_spread_over_zones_and_stop_and_restart_together(control_plane: Con
     # A kubelet would do this once the containers have exited.
     control_plane.check_output("kubectl delete pods --force --field-selector=spec.nodeName!=")
     # A pod that exists now would keep a new one from starting under a ResourceQuota.
-    wait_until(lambda: str(release.list_resources("replicasets")).count("FailedCreate") == 3, "no pod is created")
+    wait_until(
+        lambda: str(release.list_resources("replicasets")).count("FailedCreate") == 3, "no pod is created"
+    )
     assert not release.list_resources("pods")
     assert release.upgrade_values("stopped=false,image=dunlin:next") == [2, 2, 8]
     assert {pod["spec"]["containers"][0]["image"] for pod in release.wait_for_scheduled_pods(12)} == {

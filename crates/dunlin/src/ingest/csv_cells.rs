@@ -35,6 +35,11 @@ impl RowSplitter {
         self.row_offset < self.text.len()
     }
 
+    /// Whether `line` would continue a row, but has the delimiters of a whole one.
+    pub fn may_be_withheld_row(&self, line: &str, column_count: usize) -> bool {
+        self.has_incomplete_row() && line.split(self.delimiter).count() >= column_count
+    }
+
     /// `take_row` must have returned `None` since the last call.
     pub fn add_line(&mut self, line_number: u64, line: &str) {
         if !self.has_incomplete_row() {

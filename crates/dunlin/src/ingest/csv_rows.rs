@@ -27,16 +27,18 @@ pub struct CsvReader {
     is_own_export: bool,
 }
 
-/// Exports put `'` before text that a spreadsheet would run. Only Dunlin's also put it before a quotation such as
-/// `'--force'`, so in another file an apostrophe that is closed is text.
+/// Exports put `'` before text that a spreadsheet would run. Dunlin's also put it before a quotation such as `'--force'`.
+/// In a file of unknown origin, the apostrophes that such a quotation closes are text.
 fn remove_formula_escape(cell: &str, is_own_export: bool) -> &str {
-    let is_quotation =
-        |text: &str| text.split('\'').skip(1).any(|rest| !rest.starts_with(char::is_alphanumeric));
-    cell.strip_prefix('\'')
-        .filter(|text| {
-            needs_formula_escape(text) && (is_own_export || !text.starts_with('\'') && !is_quotation(text))
-        })
-        .unwrap_or(cell)
+    let Some(text) = cell.strip_prefix('\'').filter(|text| needs_formula_escape(text)) else { return cell };
+    let quotation = text.trim_start_matches('\'');
+    let closing_count = (quotation.match_indices('\''))
+        .map(|(offset, _)| quotation.split_at(offset))
+        // One inside a word, as in `isn't`, neither opens nor closes.
+        .find(|(before, rest)| before.ends_with(' ') || !rest[1..].starts_with(char::is_alphanumeric))
+        .filter(|(before, _)| !before.ends_with(' '))
+        .map_or(0, |(_, rest)| rest.len() - rest.trim_start_matches('\'').len());
+    if is_own_export || cell.len() - quotation.len() > closing_count { text } else { cell }
 }
 
 fn is_column_name(cell: &str) -> bool {
@@ -108,7 +110,7 @@ impl CsvReader {
     }
 
     /// Joins `lines` into rows until they end, or those that are queued at `stop_notification` do. A row of a pipe waits
-    /// for its closing quote only until `RECORD_TIMEOUT`.
+    /// for its closing quote only until `RECORD_TIMEOUT`, if a line after it looks like a row.
     pub async fn forward_rows(
         mut self,
         mut lines: mpsc::Receiver<InputLine>,
@@ -117,6 +119,7 @@ impl CsvReader {
         is_pipe: bool,
     ) {
         let (mut batch, mut deadline, batch_size) = (Vec::new(), None, lines.max_capacity());
+        let mut has_later_row = false;
         loop {
             let wait_for_deadline = async {
                 tokio::time::sleep_until(deadline?).await;
@@ -134,7 +137,11 @@ impl CsvReader {
             let mut rows = if batch.is_empty() { self.take_rows(true) } else { Vec::new() };
             for line in batch.drain(..) {
                 match line.content {
-                    Ok(LineContent::CsvLine(text)) => rows.extend(self.add_line(line.number, &text)),
+                    Ok(LineContent::CsvLine(text)) => {
+                        has_later_row |= self.splitter.may_be_withheld_row(&text, self.column_names.len());
+                        rows.extend(self.add_line(line.number, &text));
+                        has_later_row &= self.splitter.has_incomplete_row();
+                    }
                     _ => rows.push(line),
                 }
             }
@@ -146,7 +153,8 @@ impl CsvReader {
             if !has_incomplete_row && lines.is_closed() && lines.is_empty() {
                 return;
             }
-            deadline = (is_pipe && has_incomplete_row)
+            has_later_row &= has_incomplete_row;
+            deadline = (is_pipe && has_later_row)
                 .then(|| earlier_deadline.unwrap_or_else(|| Instant::now() + RECORD_TIMEOUT));
         }
     }
@@ -221,7 +229,9 @@ mod tests {
         for text in ["'--force' isn't valid", "'@bob'", "''-1''"] {
             assert_eq!(read_cell("name,message", text), text);
         }
-        assert_eq!(read_cell("name,message", "'-1 isn't valid"), "-1 isn't valid");
+        for text in ["-1 isn't valid", "-bash: 'ls': not found", "'-f' is not valid"] {
+            assert_eq!(read_cell("name,message", &format!("'{text}")), text);
+        }
     }
 
     #[test]

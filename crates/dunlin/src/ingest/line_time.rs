@@ -44,8 +44,8 @@ const LEVEL_NAMES: [&str; 8] = ["trace", "debug", "info", "notice", "warn", "war
 const PLAUSIBLE_EPOCH_SECONDS: Range<i64> = 1_000_000_000..4_102_444_800;
 /// Also nine digits, from 1973 on, for `%s` at a position where a time is expected.
 const EXTENDED_EPOCH_SECONDS: Range<i64> = 100_000_000..PLAUSIBLE_EPOCH_SECONDS.end;
-/// How far a number inside a line can be from the last time at the start of one, and still be a time.
-const MAX_INNER_EPOCH_DISTANCE_SECONDS: i64 = 365 * 86_400;
+/// How much earlier a number inside a line can be than the last time at the start of one, and still be a time.
+const MAX_INNER_EPOCH_AGE_SECONDS: i64 = 365 * 86_400;
 /// An ambiguous suffix moves a time by at least 10 hours, so at most one reading is this close to the previous time.
 const MAX_SEQUENCE_GAP: SignedDuration = SignedDuration::from_hours(1);
 const MAX_PREFIX_WORD_COUNT: usize = 3;
@@ -94,7 +94,8 @@ pub struct TimeHistory {
     previous_time: Option<Timestamp>,
     /// The last time that `--time-format` matched at the start of a line. A match elsewhere may be any number.
     previous_leading_time: Option<Timestamp>,
-    /// The bytes of the meridiem and zone after the last time in a built-in format.
+    /// That of the last time in a built-in format, and the bytes of its meridiem and zone.
+    previous_format: &'static str,
     previous_suffix_length: usize,
     /// With `--year`, the year and month of the last time without a year.
     previous_month: Option<(i16, i8)>,
@@ -172,7 +173,8 @@ impl TimeParser {
                 let epoch_range = match self.history.previous_leading_time.map(Timestamp::as_second) {
                     _ if offset == 0 && may_be_older => EXTENDED_EPOCH_SECONDS,
                     Some(seconds) if offset > 0 => {
-                        seconds - MAX_INNER_EPOCH_DISTANCE_SECONDS..seconds + MAX_INNER_EPOCH_DISTANCE_SECONDS
+                        PLAUSIBLE_EPOCH_SECONDS.start.max(seconds - MAX_INNER_EPOCH_AGE_SECONDS)
+                            ..self.get_max_time()?.as_second().max(seconds + MAX_INNER_EPOCH_AGE_SECONDS)
                     }
                     _ => PLAUSIBLE_EPOCH_SECONDS,
                 };
@@ -403,7 +405,7 @@ impl TimeParser {
         })
     }
 
-    fn parse_with_format(&mut self, format: &str, text: &str) -> Option<Timestamp> {
+    fn parse_with_format(&mut self, format: &'static str, text: &str) -> Option<Timestamp> {
         let (mut fields, length) = BrokenDownTime::parse_prefix(format, text).ok()?;
         let rest = read_fraction(&mut fields, text.get(length..)?)?;
         // `%Y` also reads the ambiguous year of `02/01/26`.
@@ -413,7 +415,7 @@ impl TimeParser {
         let (abbreviation, suffix_length) = read_time_suffix(&mut fields, rest, format == ISO_8601_FORMAT);
         let history = self.history;
         let time = self.resolve_fields(&fields)?;
-        self.history.previous_suffix_length = suffix_length;
+        (self.history.previous_format, self.history.previous_suffix_length) = (format, suffix_length);
         let is_in_sequence = |time: Timestamp| {
             history
                 .previous_time
@@ -422,7 +424,8 @@ impl TimeParser {
         // A logger's suffix has a fixed length, so more text may start the message, as in `+10 users`.
         if history.previous_time.is_some()
             && !is_in_sequence(time)
-            && rest.get(history.previous_suffix_length..suffix_length).is_some_and(may_start_message)
+            && history.previous_format == format
+            && may_start_message(rest, history.previous_suffix_length..suffix_length)
         {
             let own_history = std::mem::replace(&mut self.history, history);
             let end = text.len() - rest.len() + history.previous_suffix_length;

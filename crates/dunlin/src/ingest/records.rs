@@ -109,8 +109,8 @@ pub struct RecordReader {
     pub format_counts: BTreeMap<LineFormat, u64>,
     /// A task then joins the lines into rows, and receives `stop_notification`.
     is_csv: bool,
-    /// The last column that `find_cell_time` read.
-    csv_time_column: Option<String>,
+    /// By CSV column, whether its first number was a time.
+    has_epoch_times: BTreeMap<String, bool>,
     csv_row_count: u64,
     invalid_csv_row_count: u64,
     invalid_json_count: u64,
@@ -222,7 +222,7 @@ impl RecordReader {
             idle_start: None,
             format_counts: BTreeMap::new(),
             is_csv: false,
-            csv_time_column: None,
+            has_epoch_times: BTreeMap::new(),
             csv_row_count: 0,
             invalid_csv_row_count: 0,
             invalid_json_count: 0,
@@ -466,24 +466,38 @@ impl RecordReader {
         }
     }
 
-    /// The time in a cell that is the row's first, or whose column is named as a time. A number can be a duration, as in
-    /// `response_time`, so it comes after written times, and counts only in the column of the previous row's time.
+    /// The first cell that has a time, if it is the row's first or its column is named as a time. A number is a duration
+    /// if its column's first one was no time, or if the column is named as `response_time` is and another has a written time.
     fn find_cell_time(&mut self, cells: &[(String, &str)]) -> Option<Timestamp> {
         let texts: Vec<_> = (cells.iter().enumerate())
             .filter(|(index, (name, value))| is_time_column(name) || *index == 0 && value.starts_with('"'))
-            .map(|(_, (name, value))| (name, decode_value(value).trim().to_owned()))
+            .map(|(index, (name, value))| (index, name, decode_value(value).trim().to_owned()))
             .collect();
-        let (mut numbers, written_times): (Vec<_>, Vec<_>) =
-            texts.iter().cloned().partition(|(_, text)| text.parse::<f64>().is_ok());
-        numbers.retain(|(name, _)| self.csv_time_column.as_ref().is_none_or(|column| column == *name));
-        numbers.sort_by_key(|(name, _)| name.to_lowercase().ends_with("time"));
+        let mut ambiguous_time = None;
+        for (index, name, text) in &texts {
+            let time = self.parser.parse_value(text);
+            let Ok(number) = text.parse::<f64>() else {
+                match time {
+                    Some(_) => return time,
+                    None => continue,
+                }
+            };
+            // 0 often stands for an absent time.
+            if number <= 0.0
+                || !*self.has_epoch_times.entry((*name).clone()).or_insert(time.is_some())
+                || ambiguous_time.is_some()
+            {
+                continue;
+            }
+            match time {
+                Some(_) if *index > 0 && name.to_lowercase().ends_with("time") => ambiguous_time = time,
+                Some(_) => return time,
+                None => {}
+            }
+        }
         // The date and the time of day can be two columns.
-        let joined_texts = texts.windows(2).map(|pair| (pair[0].0, format!("{} {}", pair[0].1, pair[1].1)));
-        let mut candidates = written_times.into_iter().chain(joined_texts).chain(numbers);
-        let (name, time) =
-            candidates.find_map(|(name, text)| Some((name, self.parser.parse_value(&text)?)))?;
-        self.csv_time_column = Some(name.clone());
-        Some(time)
+        let mut joined_texts = texts.windows(2).map(|pair| format!("{} {}", pair[0].2, pair[1].2));
+        ambiguous_time.or_else(|| joined_texts.find_map(|text| self.parser.parse_value(&text)))
     }
 
     fn add_json(&mut self, number: u64, json: String, is_csv_row: bool) -> Result<(), String> {

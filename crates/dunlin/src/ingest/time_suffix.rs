@@ -128,12 +128,15 @@ pub fn read_time_suffix<'a>(
     (None, suffix_length)
 }
 
-/// Whether `text`, which `read_time_suffix` has read, can also be the first word of a message.
-pub fn may_start_message(text: &str) -> bool {
-    matches!(
-        text.as_bytes(),
-        [b' ', b'+' | b'-', b'1', _] | [b' ', b'+' | b'-', b'1', _, _, _] | b" AM" | b" PM" | b" am" | b" pm"
-    )
+/// Whether `range`, which ends what `read_time_suffix` has read of `text`, can also be the first word of a message.
+pub fn may_start_message(text: &str, range: std::ops::Range<usize>) -> bool {
+    let precedes_word = matches!(text.as_bytes()[range.end..], [b' ', b'a'..=b'z', ..]);
+    match text.as_bytes().get(range.clone()).unwrap_or_default() {
+        [b' ', b'+' | b'-', b'1', _] => precedes_word,
+        // Directly after a time, four digits are the usual spelling of an offset.
+        [b' ', b'+' | b'-', b'1', _, _, _] => precedes_word && range.start > 0,
+        word => matches!(word, b" AM" | b" PM" | b" am" | b" pm"),
+    }
 }
 
 fn read_meridiem<'a>(

@@ -543,10 +543,14 @@ async fn unclosed_csv_quote_withholds_no_row_of_a_pipe() {
 
 #[tokio::test]
 async fn csv_duration_is_no_time() {
-    for time in ["2026-01-02 03:04:05", "1767323045"] {
-        let text = format!("path,response_time,created_at\n/a,1500000000,{time}\n/b,1600000000,");
-        let expected = json!(["2026-01-02T03:04:05Z", "2026-01-02T03:04:05.000000001Z"]);
-        assert_eq!(read_field(&text, &[], "@timestamp").await, expected, "{time}");
+    for text in [
+        "path,response_time,created_at\n/a,1500000000,2026-01-02 03:04:05",
+        "path,response_time,created_at\n/a,2500,1767323040\n/b,1500000000,1767323045",
+        "id,event_time,expires_at\n1,1767323045,1769999999",
+        "id,created_at,deleted_at\n1,1767323040,2026-01-05 00:00:00\n2,1767323045,",
+    ] {
+        let times = read_field(text, &[], "@timestamp").await;
+        assert_eq!(times.as_array().unwrap().last().unwrap(), "2026-01-02T03:04:05Z", "{text}");
     }
 }
 
@@ -554,7 +558,8 @@ async fn csv_duration_is_no_time() {
 async fn previous_line_decides_an_ambiguous_suffix() {
     for (previous_suffix, suffix, expected) in [
         ("started", "+10 users", "11"),
-        ("started", "-1200 rows", "11"),
+        ("started", "+1000 stopped", "01"),
+        ("started", "+10 LOG:  stopped", "01"),
         ("UTC started", "UTC +1000 rows", "11"),
         ("started", "PM: suspend entry", "11"),
         ("AM: started", "PM: stopped", "23"),
@@ -575,6 +580,8 @@ async fn byte_count_after_leading_epoch_time_is_no_time() {
     let expected =
         ["05", "05.000000001", "05.000000002", "06"].map(|time| format!("2026-01-02T03:04:{time}Z"));
     assert_eq!(read_field(text, &["--time-format=%s"], "@timestamp").await, json!(expected));
+    let text = "1073741824 bytes\nworker 1767323045 started";
+    assert_eq!(read_field(text, &["--time-format=%s"], "@timestamp").await[1], "2026-01-02T03:04:05Z");
 }
 
 #[tokio::test]
