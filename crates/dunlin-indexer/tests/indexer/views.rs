@@ -164,8 +164,7 @@ async fn keeps_late_rows_of_large_index_apart() {
 
 #[tokio::test(start_paused = true)]
 async fn one_tenants_slow_builds_delay_only_its_own_views() {
-    let config = IndexerConfig { max_inline_advance_bytes: 0, ..IndexerConfig::default() };
-    let cluster = Cluster::start(21, 1, config).await;
+    let cluster = Cluster::start(21, 1, IndexerConfig::default()).await;
     let (slow_index, other_index) = (create_index(1, 1), create_index(2, 1));
     for index in [&slow_index, &other_index] {
         cluster.write_documents(index, &create_lines(0..1)).await;
@@ -175,15 +174,15 @@ async fn one_tenants_slow_builds_delay_only_its_own_views() {
     }
     let start_time = cluster.get_time();
     for number in 1..4 {
-        let lines = create_lines(number..number + 1);
-        cluster
-            .send_batch(&WriteBatch { tenant: Some(20_000), ..cluster.create_batch(&slow_index, &lines) })
-            .await;
-        cluster.write_documents(&other_index, &lines).await;
+        // Only a buffer of over `max_inline_advance_bytes` is built as its tenant's job.
+        let batch =
+            cluster.create_batch(&slow_index, &create_lines(number * 2_000 - 1_999..number * 2_000 + 1));
+        cluster.send_batch(&WriteBatch { tenant: Some(20_000), ..batch }).await;
+        cluster.write_documents(&other_index, &create_lines(number..number + 1)).await;
         cluster.assert_lines(&other_index, number + 1).await;
     }
     assert!((cluster.get_time() - start_time).as_secs() < 20);
-    cluster.assert_lines(&slow_index, 4).await;
+    cluster.assert_lines(&slow_index, 6_001).await;
     assert!((cluster.get_time() - start_time).as_secs() >= 20);
 }
 

@@ -92,7 +92,13 @@ impl ChunkRead {
     }
 
     fn get_load_key(&self) -> LoadKey {
-        (self.source.segment, self.chunk, self.level, self.store_access)
+        (
+            self.source.segment,
+            self.chunk,
+            self.level,
+            self.store_access,
+            self.source.location == SegmentLocation::Fresh,
+        )
     }
 }
 
@@ -111,7 +117,8 @@ async fn receive_result<T>(receiver: oneshot::Receiver<Result<T>>) -> Result<T> 
     receiver.await.unwrap_or_else(|_| Err(format_error!(Unavailable, "the searcher has stopped")))
 }
 
-type LoadKey = (SegmentId, ChunkRange, u32, StoreAccess);
+/// The flag marks a load of a fresh segment, which fails with its owner. A read that knows of the commit must not join it.
+type LoadKey = (SegmentId, ChunkRange, u32, StoreAccess, bool);
 
 /// A chunk, and the phase that names its source.
 type LoadedChunk = (Bytes, Phase);

@@ -345,6 +345,12 @@ impl TestCluster {
         });
     }
 
+    /// Moves the fresh `segment` from its owner to the store.
+    pub async fn commit_segment(&self, index: &IndexMetadata, segment: SegmentId) {
+        self.publish_segment(index, segment, Timestamp::MIN, Residence::StoreOnly, &[]).await;
+        self.owner.lock().cached_segments.remove(&segment);
+    }
+
     /// Deletes the newest live error of `segment`.
     pub fn delete_error(&mut self, index: &IndexMetadata, segment: SegmentId) {
         let (&timestamp, _) =

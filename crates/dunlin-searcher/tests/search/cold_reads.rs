@@ -87,3 +87,16 @@ async fn lookups_read_a_recent_filter_with_one_request_however_many_partitions_t
     assert!(cluster.backend.get_request_count() <= max_request_count);
     assert_eq!(cluster.sum_statuses(|status| status.bytes_from_store), bytes_from_store);
 }
+
+#[tokio::test(start_paused = true)]
+async fn search_of_a_committed_segment_joins_no_load_that_only_its_owner_can_complete() {
+    let (mut cluster, index) =
+        (TestCluster::start(1, SearcherConfig::default()).await, create_index(1, &[1]));
+    let segment = cluster.add_segment(&index, 1, 100, Residence::Fresh).await;
+    cluster.owner.lock().ignores_chunk_requests = true;
+    let search = cluster.client.search(create_call(&[&index]));
+    assert!(cluster.environment.run_with_timeout(ROUND_TRIP, search).await.is_none());
+    cluster.commit_segment(&index, segment).await;
+    let duration = cluster.assert_search(&[&index]).await;
+    assert!(duration < 10 * ROUND_TRIP, "{duration:?}");
+}

@@ -43,6 +43,7 @@ pub struct OwnerState {
     pub omits_buffered_rows: bool,
     pub row_request_count: usize,
     pub ignores_row_requests: bool,
+    pub ignores_chunk_requests: bool,
     pub renewals: Vec<RenewLeaseRequest>,
 }
 
@@ -211,7 +212,8 @@ pub fn register_owner(environment: &Environment, server: &RpcServer, shared_stat
             })
             .collect();
         state.served_bytes += chunks.iter().flatten().map(Bytes::len).sum::<usize>();
-        std::future::ready(Ok(chunks.into()))
+        let is_ignored = state.ignores_chunk_requests;
+        async move { if is_ignored { std::future::pending().await } else { Ok(chunks.into()) } }
     });
     let state = shared_state.clone();
     server.register_handler(move |request: ReadRowsRequest| {
