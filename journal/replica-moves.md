@@ -58,6 +58,38 @@ The small `tenth` of `run_surge_namespaces.py`: 4 to 30 searchers, 45 M rows, on
 
 Later runs with a tighter request limit of the store had 48 and 82 in scale-in.
 
+## A small tier
+
+The design above made `local` [slower](bugs/small-tier-scales-out-slowly.md), where three searchers with disks are the only sources.
+
+| Change | What it replaced |
+|---|---|
+| A searcher has at most 400 MB of working sets in transfer. So a cold source sheds at once, and a slow link sets its own pace. | 90 MB a second and core |
+| A searcher with a disk sheds its busiest units first, and its standbys keep their chunks on that disk. | The least searched bytes first, and standbys in memory |
+| Homes warm small chunks at 60 MB/s per core. Large ones follow at 30 with eight reads, only while no small one loads. | 40; and 5 with two reads, concurrently |
+
+With 100 M lines and 3 to 15 searchers on 8 cores of a busy machine, an earlier form of the three cut the plateau's fills from 6,147 to 1,487 bytes per line, and raised the new searchers' share from 63 to 71%, in one run each. **No change has a figure of its own.**
+At the full size, in three alternating runs on an idle machine with link-time optimization:
+
+| | 0.5.0 | 44868503 |
+|---|--:|--:|
+| p99, ms | 305; 260; 189 | 368; 131; 160 |
+| p99 of the window from 20 s; the new searchers start at 15 | 792; 675; 710 | 1,239; 1,057; 1,036 |
+| From 30 s | 320; 383; 299 | 1,670; 284; 273 |
+| From 40 s | 391; 193; 164 | 44; 62; 41 |
+| The worst from 50 to 90 s | 415; 153; 62 | 60; 40; 48 |
+| From 90 s, in scale-in | 122; 102; 105 | 39; 47; 51 |
+| Errors by service: p99 | 4,341; 3,970; 2,640 | 9,066; 6,660; 5,091 |
+| An idle searcher, MB | 25.0; 25.8; 26.1 | 27.4; 27.4; 27.4 |
+
+Virtual CPUs waited 407 s for their host in the first run of 0.5.0, 224 s in the last of the other, and under 7 s otherwise. The same 0.5.0 had 122 and 131 ms on another day.
+**The plateau meets the 50 ms, and the ramp is still worse than in 0.5.0.** Its 275 moves take 22 s, and its slow searches wait for the store or fetch from it. The first 15 s load under half of the hour.
+
+The model is unchanged within its noise: 4.7 and 5.4 GB on the plateau. The small `tenth` had 19 MB/s of fills there, in one run. Shedding the busiest units first without a disk gave the model 6.7 to 7.4 GB, so that order needs one.
+
+An idle searcher has 2.2 to 2.3 MB of anonymous memory in every build since 0.5.0. The other 23 to 33 MB are pages of the executable, which vary with the build.
+With `--sparse` the p99 was 21.0 and 19.7 ms, against 18.8 in one run of 5e830a66. Fills were 990 and 977 bytes per line against 753; most of the difference is from the store, probably for warming segments under 1 MiB.
+
 ## What failed
 
 - **The first model had too little noise and too small units.** It showed 20 MB/s on the plateau for both planners. On separate machines d7da370a then loaded seven replicas a second, 570 MB/s, and 883 MB/s in scale-in: no better than 0.5.0.

@@ -76,7 +76,7 @@ The gates no longer count loaded bytes, which is the next suspect. The hosts of 
 
 **`local` became slower.** At time scale 0.25, in three alternating runs, its p99 was 753, 486 and 986 ms, against 1,026, 122 and 131 in 0.5.0. Fills on the plateau tripled, and new searchers did 55% of the work instead of 74%.
 The windows reach 100 ms only after 80 s, where 0.5.0 needed 30 to 50. So scale-out is still in progress on the plateau. The likely cause is that moves wait up to 20 s and are paced, while three searchers are the only sources; it was not bisected.
-It was measured only after the last change. The smaller surge in namespaces had shown a gain, from 136 to 72 ms, but it has no disk caches and a seventh of the rows per searcher.
+[That is repaired](replica-moves.md#a-small-tier). It was measured only after the last change. The smaller surge in namespaces had shown a gain, from 136 to 72 ms, but it has no disk caches and a seventh of the rows per searcher.
 
 `surge --profile local --sparse` at a fifth of its size, on 8 cores, three alternating runs:
 
