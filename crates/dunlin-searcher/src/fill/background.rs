@@ -1,7 +1,7 @@
 //! Loads chunks for which no search waits, slowly enough to leave the CPU and the network to those for which one does.
 //!
 //! Invariant: all such loads of a node share one budget. A batch takes the time that its bytes need at the rate of its
-//! priority, and meanwhile no batch of the same or a lower priority starts.
+//! priority, and meanwhile no batch of the same or a lower priority starts. Warming takes longer while the store is slow.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -22,6 +22,15 @@ const BATCH_BYTES: u64 = 1 << 20;
 const MAX_AWAITED_BYTES_PER_CORE: u64 = 4 << 20;
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
 const PAUSE_DURATION: Duration = Duration::from_millis(150);
+/// Warming batches that take longer on average are queued in the store, ahead of searches' reads and of the log. A store with
+/// saturated links throttles nothing, and each of a hundred new searchers sees only its own few reads.
+const MAX_UNQUEUED_BATCH_SECONDS: f64 = 0.35;
+/// Above that duration, the rate falls with this power of it: to a tenth at 0.5 s.
+const SLOWDOWN_EXPONENT: i32 = 6;
+const MAX_SLOWDOWN: f64 = 32.0;
+/// The weight of one batch in the mean duration. One stalled read counts as at most `MAX_BATCH_SECONDS`.
+const BATCH_WEIGHT: f64 = 1.0 / 16.0;
+const MAX_BATCH_SECONDS: f64 = 1.0;
 
 pub(super) struct BackgroundBudget {
     /// One permit for each priority, so that its loads take turns.
@@ -32,6 +41,7 @@ pub(super) struct BackgroundBudget {
     awaited_bytes: AtomicU64,
     /// The loads of homes' small chunks in progress. Their large chunks wait for them, so the two never add up at the store.
     warming_count: AtomicU64,
+    mean_warming_batch_seconds: Mutex<f64>,
 }
 
 impl Default for BackgroundBudget {
@@ -42,6 +52,7 @@ impl Default for BackgroundBudget {
             end_times: Mutex::default(),
             awaited_bytes: AtomicU64::new(0),
             warming_count: AtomicU64::new(0),
+            mean_warming_batch_seconds: Mutex::default(),
         }
     }
 }
@@ -93,7 +104,14 @@ impl ChunkLoader {
         }
         let missing = batch.iter().filter(|read| !self.cache.is_in_memory(read.source.segment, read.chunk));
         let byte_count: f64 = missing.map(|read| f64::from(read.chunk.length)).sum();
-        let seconds = byte_count / BYTES_PER_CORE_SECOND[priority] / environment.get_core_count() as f64;
+        let slowdown = match priority >= WARMING_PRIORITY {
+            true => (*budget.mean_warming_batch_seconds.lock() / MAX_UNQUEUED_BATCH_SECONDS)
+                .powi(SLOWDOWN_EXPONENT)
+                .clamp(1.0, MAX_SLOWDOWN),
+            false => 1.0,
+        };
+        let seconds =
+            slowdown * byte_count / BYTES_PER_CORE_SECOND[priority] / environment.get_core_count() as f64;
         budget.end_times.lock()[priority] =
             environment.get_monotonic_time() + Duration::from_secs_f64(seconds);
     }
@@ -112,7 +130,14 @@ impl ChunkLoader {
         let _warming = CounterGuard::new(&self.budget.warming_count, (priority == WARMING_PRIORITY).into());
         for batch in split_reads(&reads, BATCH_BYTES) {
             self.acquire_budget(priority, batch).await;
+            let start_time = self.peers.environment.get_monotonic_time();
             self.load_chunks(batch, cause).await;
+            if priority >= WARMING_PRIORITY {
+                let duration = self.peers.environment.get_monotonic_time() - start_time;
+                let mean_seconds = &mut *self.budget.mean_warming_batch_seconds.lock();
+                *mean_seconds +=
+                    (duration.as_secs_f64().min(MAX_BATCH_SECONDS) - *mean_seconds) * BATCH_WEIGHT;
+            }
         }
     }
 }
