@@ -30,6 +30,8 @@ const MIN_NODE_COUNT: u32 = 2;
 const CONFIRMATION_SAMPLE_COUNT: usize = 3;
 /// A leader that inherits no signal adopts the current count during this many samples, while members join.
 const ADOPTION_SAMPLE_COUNT: usize = 10;
+/// The same after a full stop, when a node may first need a machine or its image.
+const RESTART_SAMPLE_COUNT: usize = 120;
 
 #[derive(Clone, Copy)]
 pub(super) struct NodeSample {
@@ -44,18 +46,21 @@ pub(super) struct TierScaler {
     scale_in_delay: Duration,
     recent_counts: VecDeque<u32>,
     sample_count: usize,
+    /// The cluster has run before, and neither has a signal been inherited nor a node drained.
+    is_restarting: bool,
     /// The recommendations within the delay that no later one has reached, so highest and oldest first.
     peaks: VecDeque<(MonotonicTime, u32)>,
     scaling: TierScaling,
 }
 
 impl TierScaler {
-    pub fn new(role: Role, scale_in_delay: Duration) -> Self {
+    pub fn new(role: Role, scale_in_delay: Duration, is_new_cluster: bool) -> Self {
         Self {
             role,
             scale_in_delay,
             recent_counts: VecDeque::new(),
             sample_count: 0,
+            is_restarting: !is_new_cluster,
             peaks: VecDeque::new(),
             scaling: TierScaling::default(),
         }
@@ -64,7 +69,7 @@ impl TierScaler {
     /// Continues from the previous leader's signal.
     pub fn inherit_count(&mut self, desired_count: u32, now: MonotonicTime) {
         (self.sample_count, self.peaks) = (ADOPTION_SAMPLE_COUNT, [(now, desired_count)].into());
-        self.scaling.desired_count = desired_count;
+        (self.scaling.desired_count, self.is_restarting) = (desired_count, false);
         self.recent_counts.clear();
     }
 
@@ -95,7 +100,9 @@ impl TierScaler {
         let nodes: Vec<_> = nodes.collect();
         let current_count = nodes.iter().filter(|node| node.status != MemberStatus::Draining).count() as u32;
         self.sample_count += 1;
-        let is_adopting = self.sample_count <= ADOPTION_SAMPLE_COUNT;
+        self.is_restarting &=
+            self.sample_count <= RESTART_SAMPLE_COUNT && current_count as usize == nodes.len();
+        let is_adopting = self.sample_count <= ADOPTION_SAMPLE_COUNT || self.is_restarting;
         let base_count =
             if is_adopting { current_count } else { current_count.min(self.scaling.desired_count) };
         let (count, cpu_utilization, reason) = recommend_count(self.role, &nodes, demand_ratio, base_count);
@@ -186,7 +193,7 @@ mod tests {
 
     impl Fixture {
         fn new() -> Self {
-            Self(TierScaler::new(Role::Searcher, Duration::from_secs(120)), MonotonicTime::default())
+            Self(TierScaler::new(Role::Searcher, Duration::from_secs(120), true), MonotonicTime::default())
         }
 
         /// Returns the desired count after `sample_count` seconds of this load.
@@ -222,6 +229,18 @@ mod tests {
             for node_count in [8, 10, 12, 8] {
                 assert_eq!(fixture.run_load(20, node_count, total_utilization / node_count as f32, 0.0), 8);
             }
+        }
+    }
+
+    #[test]
+    fn nodes_that_start_late_after_a_full_stop_are_kept() {
+        for (inherited_count, expected_count) in [(None, 6), (Some(2), 2)] {
+            let mut fixture = Fixture::new();
+            fixture.0 = TierScaler::new(Role::Searcher, Duration::from_secs(120), false);
+            inherited_count.into_iter().for_each(|count| fixture.0.inherit_count(count, fixture.1));
+            fixture.run_load(15, 1, 0.0, 0.0);
+            assert_eq!(fixture.run_load(120, 6, 0.0, 0.0), expected_count);
+            assert!(fixture.run_load(120, 6, 0.0, 0.0) <= 3);
         }
     }
 

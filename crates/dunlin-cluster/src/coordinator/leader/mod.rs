@@ -99,8 +99,8 @@ impl Leader {
             member_changes: MemberChanges::default(),
             shards: ShardAssigner::new(record.shard_count, now),
             replica_planner: ReplicaPlanner::default(),
-            searcher_scaler: TierScaler::new(Role::Searcher, config.scale_in_delay),
-            indexer_scaler: TierScaler::new(Role::Indexer, 5 * config.scale_in_delay),
+            searcher_scaler: TierScaler::new(Role::Searcher, config.scale_in_delay, term == 1),
+            indexer_scaler: TierScaler::new(Role::Indexer, 5 * config.scale_in_delay, term == 1),
             config,
         };
         leader.member_changes.set_tier_known(term == 1, now);
