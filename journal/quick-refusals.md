@@ -19,7 +19,8 @@ the responses waited in the runtime's queue. The searches counted as blocked, wh
 | Wide searches | After 2 s a search moves to a second account, or keeps its permits. The queue is a gate. | Permits that expired, and a queue of 8 s |
 | Retries | A refusal is final after 100 ms, or if the next node has just refused. A search has 12 restarts in all, and one on an overloaded node. No fallback follows a timeout, except for partial results. | Separate counters |
 
-The conditions that start an overload are unchanged, so that a burst or a failover's backlog is refused nothing.
+An overload still starts only after 2.5 s, so that a burst or a failover's backlog is refused nothing. On a node, 256 searches per core that do not decline now count as growth, since a client's
+pool of connections hides the rest. An overload also ends once four fifths of the recent time had spare capacity: each periodic burst would otherwise extend it.
 
 ## Measured
 
@@ -41,11 +42,30 @@ Wildcard searches on two searchers, in an open loop for 22 s with a 10 s timeout
 | 7 ms, each of one of 100 indexes | 2.5 | 5; 0 | 2.6; 0.4 |
 | 80 ms, 2,000 indexes | 2.5 | 0; 0 | 9.3; 1.9 |
 
+A simulated tier that is bound by its links, with seeds 1 and 2: `dunlin-sim load --services 1 --indexers 3 --first-index-shards 8 --modelled-indexer-line-rate 1000 --searchers 4 --surge-factor 1
+--search-rate 100 --line-rate 200 --bulk-rate 5 --time-scale 0.15 --preload-lines 1200000 --memory-cache-mb 1 --megabytes-per-second 3`. Its searches of the last hour got 1,380 and 1,590 answers before,
+and 2,650 and 2,310 after. Timeouts fell from 321 and 180 to 76 and 109. The answers still come in waves of about 20 s.
+
+`measure_autoscaling.py` with two one-core nodes, for 30 s of surge on five cores:
+
+| Tier | Signal after 20 s; need | Searches for hits that failed or took over 1 s |
+|---|--:|--:|
+| Searchers | 7; 7 | 0.5% |
+| Indexers, unchanged | 5; 6 | 0 |
+
 ## What failed
 
 - **One target for both delays.** Searches of 40 ms wait 75 ms for slots by design, so the limit fell until first-time searches were refused. A refusal waits for no slot.
 - **Counting a tenant's less urgent searches against its urgent ones.** The backlog of repeats from before the first refusal then refused first-time searches.
 - **A second account of twice the size for wide searches.** Searches that were bound by CPU filled it, and leaves refused them half done: 73 to 75% goodput.
+- **A target of 2 s for `TimeoutLimit`, which ended at half of its limit.** The simulated tier then had 1,560 and 2,720 answers, with 112 and 210 timeouts.
+- **Priorities before the first refusal.** After a failover, newly hot services got 116 refusals with 182 searches in progress, most of which waited for bytes. Those now start no overload below 256 per core.
+
+## What it costs
+
+Past `--max-connections`, goodput fell from 71% to 58% (`measure_search_goodput.py cheapest`, 15,000 connections for a limit of 10,000, one run each). The runtime's queue is shorter, so the node accepts
+3,300 connections a second for a 503 instead of 550, and a new connection waits 1.0 s instead of 3.5. Accepting more slowly was not built: the readiness probe waits in the same listen queue, for at most 3 s.
+The earlier figure of 38% came from a blocking `connect`, which stopped the whole generator whenever that queue was full. On 4,000 connections goodput was 80% before and 79% after.
 
 ## What remains
 

@@ -12,6 +12,7 @@
 - **Failed attempt.** Without the second, a lasting overload of identical searches got no 429. In an independent model's test, 113 to 348 of 400 timed out, against 81 to 123 before.
   With the second, 72 to 122 get 429 and 112 to 172 still time out (three runs each, on a loaded machine).
 - **Cost.** Each search encodes and hashes its request once more.
-- **Open.** The repeated reads with a small cache remain, and no fix was tried. The script's former workload is the expected failure `identical_cold_searches_repeat_evicted_reads.py`.
-  Searches that differ only in the value of `now` are not identical, and are grouped only by their loads.
+- **Repeated reads.** With a small cache, 100 identical searches read 213 MB of 38. Each waited for its own pinned bytes, and then loaded what it had lacked before the wait.
+  After such a wait a job now loads nothing if its result is cached or it is ruled out, which costs one look-up per job. In `identical_searches_do_not_repeat_the_reads_that_a_small_cache_has_evicted`,
+  which replaces that script, the reads fell from 91 MB to under 8. Searches whose results are not cached still repeat them.
 - **Test.** `identical_cold_searches_get_429.py`.

@@ -82,11 +82,13 @@ class Connection:
     send_time: float = 0
     head: bytes = b""
     remaining_bytes: int = 0
+    # The first request, until the connection is established.
+    unsent_request: bytes = b""
 
     def receive_response(self) -> bool:
         """Reads what has arrived, and returns whether the response is complete."""
         data = b""
-        with suppress(ConnectionError):
+        with suppress(ConnectionError, TimeoutError):
             data = self.stream.recv(1 << 16)
         if not data:
             # A node evicts connections past its limit.
@@ -116,17 +118,27 @@ def send_load(load: Load) -> dict[int, list[float]]:
         batch_size = min(due_count, free_count, 256)
         scheduled_count += due_count if batch_size == free_count else batch_size
         for _ in range(batch_size):
+            request, sent_count = requests[sent_count % len(requests)], sent_count + 1
             if not idle_connections:
+                # A blocking connect would stop every connection for 1 s whenever the node's listen queue is full.
                 host, port = next(addresses).split(":")
-                stream = socket.create_connection((host, int(port)))
-                poller.register(stream, select.EPOLLIN)
-                idle_connections.append(connections.setdefault(stream.fileno(), Connection(stream)))
-            connection, sent_count = idle_connections.pop(), sent_count + 1
+                stream = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+                stream.connect_ex((host, int(port)))
+                poller.register(stream, select.EPOLLOUT)
+                connections[stream.fileno()] = Connection(stream, now, unsent_request=request)
+                continue
+            connection = idle_connections.pop()
             connection.send_time, connection.head = now, b""
             with suppress(ConnectionError):
-                connection.stream.sendall(requests[sent_count % len(requests)])
+                connection.stream.sendall(request)
         for descriptor, _ in poller.poll(0.001):
             connection = connections[descriptor]
+            if connection.unsent_request:
+                poller.modify(descriptor, select.EPOLLIN)
+                with suppress(ConnectionError, TimeoutError):
+                    connection.stream.sendall(connection.unsent_request)
+                connection.unsent_request = b""
+                continue
             if connection.head and connection.remaining_bytes == 0:
                 # The node closed an idle connection.
                 idle_connections.remove(connection)

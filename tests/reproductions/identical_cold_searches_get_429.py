@@ -23,8 +23,8 @@ INDEX_COUNT = 600
 DOCUMENT_AGE_SECONDS = 5 * 86_400
 
 
-def check_behaviour(is_control: bool, memory_cache_mb: int = 512, read_limit: int = 25) -> tuple[Any, Any]:
-    cache_arguments = [f"--memory-cache-mb={memory_cache_mb}", "--disk-cache-mb=0"]
+def check_behaviour(is_control: bool) -> tuple[Any, Any]:
+    cache_arguments = ["--memory-cache-mb=512", "--disk-cache-mb=0"]
     client_count = 20 if is_control else 100
     with KnownCluster(role_arguments=dict.fromkeys(("indexer", "searcher"), cache_arguments)) as cluster:
         owner, searcher = map(cluster.get_node, ("indexer", "searcher"))
@@ -43,7 +43,7 @@ def check_behaviour(is_control: bool, memory_cache_mb: int = 512, read_limit: in
         for node in (owner, searcher):
             node.start_process()
         cluster.wait_until_ready()
-        cluster.set_store_faults({"shared_read_limit": read_limit})
+        cluster.set_store_faults({"shared_read_limit": 25})
         path = "/logs-*/_search?q=message:a&size=0"
         with ThreadPoolExecutor(client_count) as executor:
             responses = list(

@@ -7,11 +7,14 @@ use dunlin_core::MonotonicTime;
 use serde::{Deserialize, Serialize};
 
 /// A burst, the backlog of a failover and a fixed number of clients all stop lengthening a queue sooner.
-const MIN_GROWTH_DURATION: Duration = Duration::from_millis(2_500);
+pub(crate) const MIN_GROWTH_DURATION: Duration = Duration::from_millis(2_500);
 /// A queue has stopped growing once it has reached no new maximum for this long.
 const MAX_GROWTH_GAP: Duration = Duration::from_millis(400);
 /// Refusals shorten the queue, so an overload lasts until there has been none for this long.
 const COOL_DOWN: Duration = Duration::from_secs(3);
+/// It also ends once this share of the recent time had spare capacity. Periodic bursts would otherwise extend it for ever.
+const MAX_SPARE_SHARE: f64 = 0.8;
+const SPARE_SHARE_TIME_CONSTANT: Duration = Duration::from_millis(1_500);
 /// Below this wait, the order of arrival gives the lowest tail latency.
 const MIN_PRIORITIZED_WAIT: Duration = Duration::from_millis(200);
 /// One grant in this many goes to the oldest search, so that no priority starves.
@@ -89,6 +92,9 @@ pub struct OverloadDetector {
     peak: (usize, MonotonicTime),
     growth_start_time: MonotonicTime,
     end_time: MonotonicTime,
+    /// See `MAX_SPARE_SHARE`. It starts at 0 in each overload.
+    spare_share: f64,
+    sample_time: MonotonicTime,
 }
 
 impl OverloadDetector {
@@ -104,7 +110,20 @@ impl OverloadDetector {
         now - self.growth_start_time >= MIN_GROWTH_DURATION
     }
 
+    /// Call it at each arrival, which stands for the time since the previous one.
+    pub fn record_capacity(&mut self, has_spare_capacity: bool, now: MonotonicTime) {
+        let elapsed = now - std::mem::replace(&mut self.sample_time, now);
+        let weight = 1.0 - (-elapsed.div_duration_f64(SPARE_SHARE_TIME_CONSTANT)).exp();
+        self.spare_share += (f64::from(has_spare_capacity) - self.spare_share) * weight;
+        if self.spare_share > MAX_SPARE_SHARE {
+            self.end_time = self.end_time.min(now);
+        }
+    }
+
     pub fn record_refusal(&mut self, now: MonotonicTime) {
+        if !self.is_overloaded(now) {
+            (self.spare_share, self.sample_time) = (0.0, now);
+        }
         self.end_time = now + COOL_DOWN;
     }
 

@@ -79,6 +79,8 @@ impl PriorityGate {
     ) -> Option<GatePermit> {
         let (now, state) = (self.environment.get_monotonic_time(), &mut *self.state.lock());
         let (count, awaited_counts) = (count.min(self.capacity), state.awaited_counts);
+        let has_room = state.waiters.is_empty() && state.held_count + count <= self.capacity;
+        state.overload.record_capacity(has_room, now);
         let is_growing = state.overload.record_arrival(
             awaited_counts.sum_all(),
             is_busy && !state.waiters.is_empty(),
@@ -100,7 +102,7 @@ impl PriorityGate {
             grant: None,
             is_in_overload,
         };
-        if state.waiters.is_empty() && state.held_count + count <= self.capacity {
+        if has_room {
             state.held_count += count;
         } else {
             let (sender, receiver) = oneshot::channel();
@@ -201,6 +203,24 @@ mod tests {
         let outcomes = offer_twice_the_capacity(|number| priorities[usize::from(number % 20 == 0)]).await;
         let served_count = outcomes[1_500..].iter().step_by(20).filter_map(|outcome| outcome.1).count();
         assert!(served_count >= 20, "{served_count} of 75");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn periodic_bursts_do_not_extend_an_overload() {
+        let environment = &Environment::create_seeded(0);
+        let gate = &PriorityGate::new(environment, 4);
+        let run_search = async |_| {
+            let permit = gate.enqueue_search(SearchPriority::default(), 1, true)?;
+            let _permit = permit.wait_for_grant(Duration::from_secs(6)).await?;
+            environment.sleep(Duration::from_millis(20)).await;
+            Some(())
+        };
+        gate.start_overload();
+        for burst_number in 0..8 {
+            environment.sleep(Duration::from_secs(1)).await;
+            let is_answered = join_all((0..50).map(run_search)).await.iter().all(Option::is_some);
+            assert_eq!(is_answered, burst_number >= 2, "{burst_number}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -227,13 +227,18 @@ impl State {
 
     /// Records an arrival, and returns whether the cores are in a lasting overload.
     fn detect_overload(&mut self, core_count: usize, now: MonotonicTime) -> bool {
-        if self.get_total_delay(now) >= SHORT_QUEUE_DELAY {
+        let is_queue_short = self.get_total_delay(now) < SHORT_QUEUE_DELAY;
+        self.limit.overload.record_capacity(is_queue_short, now);
+        if !is_queue_short {
             self.congestion_end_time = now + CONGESTION_PERIOD;
         }
         let usage = self.admitted_count as f64 / (INITIAL_LIMIT_PER_CORE * core_count) as f64;
         self.limit.record_delay(self.get_delays(now), usage, now);
+        let is_congested = now < self.congestion_end_time;
+        let has_excess = self.limit.detect_lasting_excess(usage, is_congested, now);
         let (lane, overload) = (&self.lanes[Lane::Inline as usize], &mut self.limit.overload);
-        overload.record_arrival(self.admitted_count, now < self.congestion_end_time, now)
+        overload.record_arrival(self.admitted_count, is_congested, now)
+            || has_excess
             || overload.is_overloaded(now)
             || lane.queue_delay.1 - lane.short_queue_time > STANDING_QUEUE_PERIOD
     }
@@ -494,7 +499,11 @@ impl Scheduler {
         let is_reserved = counts[priority] < RESERVED_COUNT_PER_CORE * core_count;
         if !is_leaf {
             if state.detect_overload(core_count, now) {
-                let limit = state.limit.compute_limit(core_count, priority, counts);
+                let mut limit = state.limit.compute_limit(core_count, priority, counts);
+                // Loads keep the cores busy too, and end by themselves. So fewer searches that wait for them start no overload.
+                if self.is_mostly_blocked(&state) && !state.limit.overload.is_overloaded(now) {
+                    limit = limit.max(INITIAL_LIMIT_PER_CORE * core_count);
+                }
                 state.check_request_count(tenant, limit, core_count, now)?;
             }
             if !is_reserved

@@ -45,6 +45,7 @@ impl TimeoutLimit {
         let state = &mut *self.0.lock();
         state.decay_answer_count(now);
         let (search_count, limit) = (state.search_count, min_count + state.answer_count as usize);
+        state.overload.record_capacity(8 * search_count < limit, now);
         if state.overload.is_overloaded(now) && search_count >= limit {
             state.overload.record_refusal(now);
             return Err(format_error!(

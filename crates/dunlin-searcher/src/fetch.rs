@@ -111,7 +111,13 @@ impl RowFetch<'_> {
                 permit = self
                     .node
                     .reads
-                    .run_round(slot.ticket, std::slice::from_mut(&mut job), MAX_ROUND_BYTES, FillCause::Fetch)
+                    .run_round(
+                        slot.ticket,
+                        std::slice::from_mut(&mut job),
+                        MAX_ROUND_BYTES,
+                        FillCause::Fetch,
+                        &|_| true,
+                    )
                     .await;
             }
         }

@@ -540,6 +540,15 @@ impl<'a> Execution<'a> {
         Ok(())
     }
 
+    fn create_job_key(&self, job: &SegmentJob, hit_mode: HitMode) -> ResultKey {
+        let task = &self.tasks[job.task_index];
+        let mut key =
+            create_result_key(&self.plans[task.index as usize], &task.entry, job.time_range, hit_mode);
+        // A result with only hits has a key of its own.
+        key.2 ^= u128::from(job.run_role.is_counted());
+        key
+    }
+
     /// Returns `None` if `job` is done without being executed: it is ruled out, or its result was cached.
     fn prepare_work(&self, job: &SegmentJob) -> Result<Option<SegmentWork>> {
         self.node.isolation.check_result_size(self.ticket, self.request, 0)?;
@@ -551,9 +560,7 @@ impl<'a> Execution<'a> {
         }
         let mut key = ResultKey::default();
         if let Some(results) = self.results {
-            key = create_result_key(plan, entry, job.time_range, hit_mode);
-            // A result with only hits has a key of its own.
-            key.2 ^= u128::from(job.run_role.is_counted());
+            key = self.create_job_key(job, hit_mode);
             if let Some(result) = results.get(&key) {
                 return self.merge_cached_result(&result).map(|()| None);
             }
@@ -595,6 +602,13 @@ impl SegmentOperation for Execution<'_> {
         slot: &mut InlineSlot<'_>,
     ) -> Result<Vec<SegmentJob>> {
         self.execute_jobs(jobs, slot).await
+    }
+
+    fn needs_chunks(&self, job: &SegmentJob) -> bool {
+        let is_cached = |hit_mode| {
+            self.results.is_some_and(|results| results.contains_key(&self.create_job_key(job, hit_mode)))
+        };
+        self.select_hit_mode(&self.tasks[job.task_index]).is_some_and(|hit_mode| !is_cached(hit_mode))
     }
 
     fn plan_round(&self, blocked: &mut Vec<SegmentJob>, round_count: u32, job_set: JobSet<'_>) -> RoundPlan {

@@ -55,6 +55,11 @@ pub(crate) trait SegmentOperation: Sync {
         slot: &mut InlineSlot<'_>,
     ) -> impl Future<Output = Result<Vec<SegmentJob>>> + Send;
 
+    /// False if the blocked `job` would now end without reading its segment.
+    fn needs_chunks(&self, _job: &SegmentJob) -> bool {
+        true
+    }
+
     /// `blocked` has had `round_count` rounds. A [`RoundPlan::Split`] takes its jobs.
     fn plan_round(
         &self,
@@ -176,7 +181,13 @@ impl SearcherNode {
                 let _pinned_bytes = match plan {
                     RoundPlan::Load { job_count, max_bytes } => {
                         self.reads
-                            .run_round(ticket, &mut blocked[..job_count], max_bytes, Operation::FILL_CAUSE)
+                            .run_round(
+                                ticket,
+                                &mut blocked[..job_count],
+                                max_bytes,
+                                Operation::FILL_CAUSE,
+                                &|job| operation.needs_chunks(job),
+                            )
                             .await
                     }
                     RoundPlan::Restart => {

@@ -331,13 +331,15 @@ impl SegmentReads {
     }
 
     /// Loads the missing chunks of the first of `jobs` that fit in `max_bytes`, together. The other jobs
-    /// stay blocked. The permit accounts for the pinned bytes: hold it while those jobs run.
+    /// stay blocked. The permit accounts for the pinned bytes: hold it while those jobs run. After a wait for it, a job
+    /// that no longer `needs_chunks` gets none.
     pub(crate) async fn run_round(
         &self,
         ticket: &Ticket,
         jobs: &mut [SegmentJob],
         max_bytes: u64,
         cause: FillCause,
+        needs_chunks: &(dyn Fn(&SegmentJob) -> bool + Sync),
     ) -> Option<SemaphorePermit<'_>> {
         let (mut byte_count, mut job_count) = (0, 0);
         while job_count < jobs.len() && byte_count < max_bytes {
@@ -352,7 +354,7 @@ impl SegmentReads {
         let round = async {
             let error = tokio::select! {
                 biased;
-                permit = self.load_missing_chunks(ticket, jobs, byte_count, cause) => return permit,
+                permit = self.load_missing_chunks(ticket, jobs, byte_count, cause, needs_chunks) => return permit,
                 Err(error) = self.admit_long_round(ticket, &reads) => error,
             };
             for job in jobs {
@@ -388,12 +390,17 @@ impl SegmentReads {
         jobs: &mut [SegmentJob],
         byte_count: u64,
         cause: FillCause,
+        needs_chunks: &(dyn Fn(&SegmentJob) -> bool + Sync),
     ) -> Option<SemaphorePermit<'_>> {
         let is_recent = jobs.iter().all(|job| job.source.is_recent);
         let kib = (byte_count >> 10).min(self.max_pinned_kib as u64) as u32;
         let class = if is_recent { 1 + usize::from(byte_count <= MAX_SMALL_ROUND_BYTES) } else { 0 };
         let _awaited = is_recent.then(|| self.loader.register_awaited_bytes(byte_count));
-        let permit = self.pinned_kib[class].acquire_many(kib).await.ok();
+        let mut permit = self.pinned_kib[class].try_acquire_many(kib).ok();
+        if permit.is_none() {
+            permit = self.pinned_kib[class].acquire_many(kib).await.ok();
+            jobs.iter_mut().filter(|job| !needs_chunks(job)).for_each(SegmentJob::clear_missing_chunks);
+        }
         let (failed_prefixes, mut reads) = (ticket.get_failed_prefixes(), Vec::new());
         for job in &*jobs {
             let store_access = match failed_prefixes {

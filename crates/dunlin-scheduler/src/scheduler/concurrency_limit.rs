@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use dunlin_core::MonotonicTime;
 
+use crate::overload::MIN_GROWTH_DURATION;
 use crate::{ByPriority, OverloadDetector, SearchPriority};
 
 pub(super) const INITIAL_LIMIT_PER_CORE: usize = 256;
@@ -22,12 +23,16 @@ const DOUBLING_TIME: Duration = Duration::from_millis(250);
 const MIN_EXPONENT: f64 = -3.0;
 /// A tenant's searches of one priority, up to this fraction of the limit, yield to none of its others. So no priority starves.
 const RESERVED_SHARE_DIVISOR: usize = 64;
+/// An excess of searches below this share of its peak is shrinking, as the backlog of a failover does.
+const MIN_PEAK_SHARE: f64 = 0.875;
 
 #[derive(Default)]
 pub(super) struct ConcurrencyLimit {
     pub overload: OverloadDetector,
     exponent: f64,
     update_time: MonotonicTime,
+    /// Since when congested cores have had more searches than the initial limit, and the highest `usage` since then.
+    excess: Option<(MonotonicTime, f64)>,
 }
 
 impl ConcurrencyLimit {
@@ -53,6 +58,14 @@ impl ConcurrencyLimit {
                 .min(max_exponent),
             false => 0.0,
         };
+    }
+
+    /// Whether searches have exceeded the initial limit for long, without a decline. A client's bounded pool of connections
+    /// stops the growth of an overload.
+    pub fn detect_lasting_excess(&mut self, usage: f64, is_congested: bool, now: MonotonicTime) -> bool {
+        let (start_time, peak) = self.excess.unwrap_or((now, usage));
+        self.excess = (is_congested && usage >= 1.0).then_some((start_time, peak.max(usage)));
+        self.excess.is_some() && now - start_time >= MIN_GROWTH_DURATION && usage >= peak * MIN_PEAK_SHARE
     }
 
     /// For a search of `priority` whose tenant has `tenant_counts` in progress, the limit on all searches of the node. Each

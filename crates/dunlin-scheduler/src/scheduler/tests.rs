@@ -468,3 +468,51 @@ async fn restarts_share_one_budget_which_an_overload_lowers() {
     scheduler.state.lock().limit.overload.record_refusal(scheduler.environment.get_monotonic_time());
     assert_eq!(count_restarts(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn periodic_bursts_are_admitted_whole_soon_after_an_overload() {
+    let scheduler = &create_scheduler(SchedulerConfig::default());
+    join_all(
+        (0..20_000).map(|number| run_later(scheduler, MILLISECOND * number / 2, run_search(scheduler, 1, 1))),
+    )
+    .await;
+    for second in 1..10 {
+        let bursts = join_all(
+            (0..300).map(|_| run_later(scheduler, Duration::from_secs(1), run_search(scheduler, 1, 1))),
+        );
+        assert!(bursts.await.iter().all(Result::is_ok) || second < 5, "{second}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_that_fills_a_pool_of_connections_is_refused_as_soon_as_a_growing_one() {
+    let scheduler = &create_scheduler(SchedulerConfig::default());
+    let start_time = scheduler.environment.get_monotonic_time();
+    let run_client = async |_| {
+        while run_search(scheduler, 1, 1).await.is_ok() {}
+        scheduler.environment.get_monotonic_time() - start_time
+    };
+    let refusal_time = futures::future::select_all((0..512).map(run_client).map(Box::pin)).await.0;
+    assert!((2_500..3_000).contains(&refusal_time.as_millis()), "{refusal_time:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_that_wait_for_bytes_beside_busy_cores_start_no_overload_below_the_initial_limit() {
+    let scheduler = &create_scheduler(SchedulerConfig::default());
+    let run_busy_client = async |_| {
+        for _ in 0..150 {
+            let Ok(ticket) = scheduler.admit_search(1, SearchPriority::FirstHits) else { return };
+            let _slot = ticket.acquire_slot(Lane::Inline).await;
+            scheduler.environment.sleep(MILLISECOND * 3).await;
+        }
+    };
+    let run_cold_search = async || {
+        let ticket = scheduler.admit_search(1, SearchPriority::default())?;
+        ticket.measure_phase(Phase::Load, scheduler.environment.sleep(Duration::from_secs(1))).await;
+        Result::<()>::Ok(())
+    };
+    let searches =
+        join_all((0..1_000).map(|number| run_later(scheduler, MILLISECOND * 8 * number, run_cold_search())));
+    let (searches, _) = futures::join!(searches, join_all((0..20).map(run_busy_client)));
+    assert!(searches.iter().all(Result::is_ok));
+}

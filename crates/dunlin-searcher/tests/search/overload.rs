@@ -63,11 +63,12 @@ impl StoreBackend for ThrottledBackend {
 
 /// One day-old segment has a chunk for each of `FIELD_COUNT` fields. Every search also reads `shared_segment_count` others.
 async fn start_throttled_cluster(
-    searcher_count: usize,
+    (searcher_count, cache_bytes): (usize, u64),
     shared_segment_count: usize,
 ) -> (TestCluster, Arc<IndexMetadata>) {
     let (mut cluster, index) =
         (TestCluster::start(0, SearcherConfig::default()).await, create_index(1, &[1]));
+    cluster.cache_bytes = cache_bytes;
     let environment = cluster.environment.clone();
     cluster.read_limit =
         Some(Arc::new(ReadLimit { environment: environment.clone(), refill_time: Mutex::default() }));
@@ -105,14 +106,27 @@ async fn search_all_fields(cluster: &TestCluster, index: &Arc<IndexMetadata>) ->
 
 #[tokio::test(start_paused = true)]
 async fn searches_that_wait_for_a_saturated_parent_are_refused() {
-    let (cluster, index) = start_throttled_cluster(2, 0).await;
+    let (cluster, index) = start_throttled_cluster((2, 64 << 20), 0).await;
     let answer_count = search_all_fields(&cluster, &index).await;
     assert!((20..300).contains(&answer_count), "{answer_count}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn searches_that_share_only_their_first_round_are_refused() {
-    let (cluster, index) = start_throttled_cluster(1, 50).await;
+    let (cluster, index) = start_throttled_cluster((1, 64 << 20), 50).await;
     let answer_count = search_all_fields(&cluster, &index).await;
     assert!((8..300).contains(&answer_count), "{answer_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn identical_searches_do_not_repeat_the_reads_that_a_small_cache_has_evicted() {
+    let (cluster, index) = start_throttled_cluster((1, 1 << 20), 0).await;
+    let mut call = create_call(&[&index]);
+    let pattern = Predicate::Wildcard { pattern: "*0123*".into(), case_mode: CaseMode::Sensitive };
+    (call.request.size, call.request.query) = (0, Query::from_predicate("field*", pattern));
+    let responses = join_all((0..100).map(|_| cluster.client.search(call.clone()))).await;
+    assert!(responses.iter().all(Result::is_ok));
+    // The columns have 4 MB, so the rounds of 16 searches fit in a core's pinned bytes.
+    let byte_count = cluster.sum_statuses(|status| status.bytes_from_store);
+    assert!((3 << 20..8 << 20).contains(&byte_count), "{byte_count}");
 }
