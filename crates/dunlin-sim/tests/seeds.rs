@@ -62,8 +62,19 @@ fn keeps_shards_in_place_while_the_whole_store_is_degraded() {
 /// See `journal/bugs/catalog-steps-exhaust-write-timeout.md`.
 #[test]
 fn serves_every_request_on_a_slow_store() {
-    for seed in [6, 8, 39] {
+    for seed in [4, 6, 8, 39] {
         run_checked_seed(seed, Some(Scenario::StoreSlow));
+    }
+}
+
+/// Expected failure: see `journal/bugs/catalog-steps-exhaust-write-timeout.md`. It stops at the first seed that fails.
+#[test]
+#[should_panic(expected = "a point in time failed to open")]
+fn opens_every_point_in_time_on_a_slow_store() {
+    for seed in 0..40 {
+        let counts = run_seed(seed, Some(Scenario::StoreSlow)).counts;
+        let failure_count = counts.get("request OpenPointInTime failed or partial").copied().unwrap_or(0);
+        assert_eq!(failure_count, 0, "seed {seed}: a point in time failed to open");
     }
 }
 

@@ -21,7 +21,8 @@ const MAX_BATCH_LOOKUP_COUNT: usize = 4_096;
 const MAX_BATCH_BYTES: usize = 16 << 20;
 
 struct Waiter {
-    sender: oneshot::Sender<Result<Resolution>>,
+    /// The outer error is that of the whole batch.
+    sender: oneshot::Sender<Result<Result<Resolution>>>,
     tenant: u64,
     /// No creation of the waiter's batch may start afterwards.
     deadline: MonotonicTime,
@@ -136,7 +137,7 @@ impl CatalogClient {
             results.push(
                 receiver
                     .await
-                    .unwrap_or_else(|_| Err(format_error!(Unavailable, "the catalog look-up was abandoned"))),
+                    .map_err(|_| format_error!(Unavailable, "the catalog look-up was abandoned"))??,
             );
         }
         Ok(results)
@@ -198,15 +199,18 @@ impl CatalogClient {
             *self.0.outage_deadline.lock() =
                 response.is_err().then(|| self.0.environment.get_monotonic_time() + READ_TIMEOUT);
         }
-        let response = response.unwrap_or_else(|error| LookupResponse {
-            results: batch.iter().map(|_| Err(error.clone())).collect(),
-            ..Default::default()
-        });
+        let response = match response {
+            Ok(response) => response,
+            Err(error) => {
+                let waiters = batch.into_iter().flat_map(|(_, waiters)| waiters);
+                return waiters.for_each(|waiter| _ = waiter.sender.send(Err(error.clone())));
+            }
+        };
         let (lookups, waiter_lists): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         let resolutions = self.cache_response(lookups, known_resolutions, response, (send_time, None));
         for (waiters, resolution) in waiter_lists.into_iter().zip(resolutions) {
             for waiter in waiters {
-                let _ = waiter.sender.send(resolution.clone());
+                let _ = waiter.sender.send(Ok(resolution.clone()));
             }
         }
     }

@@ -40,7 +40,7 @@ const READ_TIMEOUT: Duration = dunlin_core::limits::VIEW_TIMEOUT;
 const OUTAGE_READ_TIMEOUT: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// On a slow store, this many rounds cover the writes of a deletion and a creation.
-const MAX_PROGRESS_ROUND_COUNT: u32 = 6;
+const MAX_PROGRESS_ROUND_COUNT: u32 = 12;
 const GROWTH_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A call that needs shard 0 waits through a failover: a read for at most 8 s, a change for at most 30 s.

@@ -123,8 +123,18 @@ impl CatalogClient {
             let mut lookups: Vec<_> =
                 requests.iter().map(|request| Lookup::WriteTarget(request.name.to_owned())).collect();
             loop {
-                let resolutions =
-                    rounds.run_round(|deadline| self.run_lookup_group(lookups.clone(), deadline)).await?;
+                let group = lookups.clone();
+                let round = rounds
+                    .run_round(|deadline| async move { Ok(self.run_lookup_group(group, deadline).await) });
+                let resolutions = match round.await? {
+                    // The batch may have had another caller's earlier deadline.
+                    Err(error) if error.kind == ErrorKind::Unavailable => {
+                        self.0.environment.sleep(POLL_INTERVAL).await;
+                        continue;
+                    }
+                    result => result?,
+                };
+                rounds.record_answer();
                 let (mut results, mut must_create, mut must_wait) = (Vec::new(), false, false);
                 for ((request, lookup), resolution) in requests.iter().zip(&mut lookups).zip(resolutions) {
                     let mut result = resolution.and_then(create_write_target).map(|target| WriteTarget {
@@ -152,9 +162,7 @@ impl CatalogClient {
                 }
                 if must_wait {
                     self.0.environment.sleep(POLL_INTERVAL).await;
-                } else if must_create {
-                    rounds.record_answer();
-                } else {
+                } else if !must_create {
                     return Ok(results);
                 }
             }
