@@ -38,6 +38,8 @@ const MAX_QUEUED_CHANGE_COUNT: usize = 100_000;
 const MAX_DELIVERY_INDEX_COUNT: usize = 4_096;
 /// No delivery starts while this many indexes are in one.
 const MAX_DELIVERED_INDEX_COUNT: usize = 4 * MAX_DELIVERY_INDEX_COUNT;
+/// Settling rewrites a record, so each this many bytes of its definitions count as one more index in those limits.
+const INDEX_EQUIVALENT_BYTES: usize = 512;
 const MAX_CONCURRENT_DELIVERY_COUNT: usize = 32;
 
 pub(super) struct Ownership {
@@ -484,24 +486,28 @@ impl Ownership {
     /// Keeps a delivery running for every index with a durable pending version or deletion.
     pub async fn deliver_changes(&self) {
         let mut deliveries = FuturesUnordered::new();
-        let mut indexes_in_delivery = HashSet::default();
+        let (mut indexes_in_delivery, mut total_weight) = (HashSet::default(), 0);
+        let get_weight = |record: &IndexRecord| 1 + record.count_definition_bytes() / INDEX_EQUIVALENT_BYTES;
         loop {
             let batch_written = self.batch_written.notified();
             {
                 let state = self.durable_state.read();
-                let mut index_count = indexes_in_delivery.len();
                 let mut uuids =
                     state.unsettled_indexes.iter().filter(|uuid| indexes_in_delivery.insert(**uuid));
                 while deliveries.len() < MAX_CONCURRENT_DELIVERY_COUNT
-                    && index_count < MAX_DELIVERED_INDEX_COUNT
+                    && total_weight < MAX_DELIVERED_INDEX_COUNT
                 {
-                    let uuids = uuids.by_ref().take(MAX_DELIVERY_INDEX_COUNT);
-                    let records: Vec<_> =
-                        uuids.filter_map(|uuid| state.find_record(*uuid).cloned()).collect();
+                    let (mut records, mut weight) = (Vec::new(), 0);
+                    while weight < MAX_DELIVERY_INDEX_COUNT
+                        && let Some(record) = uuids.find_map(|uuid| state.find_record(*uuid))
+                    {
+                        weight += get_weight(record);
+                        records.push(record.clone());
+                    }
                     if records.is_empty() {
                         break;
                     }
-                    index_count += records.len();
+                    total_weight += weight;
                     deliveries.push(self.run_delivery(group_changes(&state, &records), records));
                 }
             }
@@ -510,6 +516,7 @@ impl Ownership {
                 Some(records) = deliveries.next() => {
                     for record in records {
                         indexes_in_delivery.remove(&record.identity.uuid);
+                        total_weight -= get_weight(&record);
                     }
                 }
                 () = batch_written => {}

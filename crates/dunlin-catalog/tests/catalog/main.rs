@@ -691,6 +691,32 @@ async fn large_change_applies_whole_or_not_at_all_through_failovers() {
     assert!(fixture.storage.lock().entries.keys().all(|key| !key.ends_with("index/logs-0")));
 }
 
+/// Expected failure: see `journal/bugs/large-catalog-batch-causes-failovers.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the creation took")]
+async fn creation_does_not_wait_for_a_large_change() {
+    let (fixture, mut uuids) = (Fixture::start().await, Vec::new());
+    let create_settings = |length| IndexSettings {
+        other: BTreeMap::from([("index.routing.allocation.include.zone".to_owned(), "a".repeat(length))]),
+        ..Default::default()
+    };
+    for number in 0..200 {
+        let name = format!("logs-{number}");
+        fixture.client.create_index(&name, IndexDefinition::default()).await.unwrap();
+        uuids.push(fixture.client.get_index(&name).await.unwrap().uuid);
+    }
+    let measure_creation = async {
+        fixture.advance_time(LOG_ROUND / 2).await;
+        let start_time = fixture.environment.get_monotonic_time();
+        fixture.client.create_index("new", IndexDefinition::default()).await.unwrap();
+        fixture.environment.get_monotonic_time() - start_time
+    };
+    let (result, duration) =
+        tokio::join!(fixture.client.update_settings(uuids, create_settings(200_000)), measure_creation);
+    result.unwrap();
+    assert!(duration < 3 * LOG_ROUND, "the creation took {duration:?}");
+}
+
 /// See `journal/bugs/large-catalog-batch-causes-failovers.md`.
 #[tokio::test(start_paused = true)]
 async fn upgrade_of_many_large_index_records_is_written_in_bounded_batches() {

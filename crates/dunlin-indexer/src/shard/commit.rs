@@ -368,10 +368,9 @@ impl Shard {
             });
         self.apply_tombstone_changes(committer, tombstone_changes).await?;
         let mut object_changes = ObjectChanges::from_new_bundles(new_bundles);
-        committer.apply_changes(
-            changes.into_iter().chain(checkpoint_changes).chain(bundle_changes).chain(segment_changes),
-            &mut object_changes,
-        )?;
+        let changes =
+            changes.into_iter().chain(checkpoint_changes).chain(bundle_changes).chain(segment_changes);
+        self.change_manifest(|| committer.apply_changes(changes, &mut object_changes))?;
         for object in [self.upload_pages(committer).await?, replaced_checkpoints].concat() {
             object_changes.replaced_pages.extend([object, compute_mirror_id(self.id, object)]);
         }
@@ -462,6 +461,11 @@ impl Shard {
         Ok(())
     }
 
+    /// One catalog change can rewrite hundreds of megabytes of pages, which must not delay the node's heartbeats.
+    fn change_manifest<T>(&self, change: impl FnOnce() -> T) -> T {
+        self.node.environment.run_blocking(self.id == dunlin_core::ShardId::CATALOG, change)
+    }
+
     /// Returns the pages that the new ones replace.
     async fn upload_pages(&self, committer: &mut Committer) -> Result<Vec<ObjectId>> {
         // Writes wait for a final commit, so its head may hold more changes before it needs a page.
@@ -472,7 +476,7 @@ impl Shard {
         if self.get_phase() < Phase::Closing {
             manifest.erase_overridden_ids(page_bytes, &mut allocate_object)?;
         }
-        let mut pages = manifest.flush_pages(page_bytes, &mut allocate_object)?;
+        let mut pages = self.change_manifest(|| manifest.flush_pages(page_bytes, &mut allocate_object))?;
         while !pages.written.is_empty() {
             let abandoned_objects = self.upload_mirrored_objects(pages.written).await;
             pages.written = manifest.rename_pages(&abandoned_objects, &mut allocate_object)?;
