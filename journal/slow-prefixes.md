@@ -39,6 +39,6 @@ Simulated time, seed 0: `dunlin-sim load --time-scale 0.35 --searchers 3 --surge
 
 ## Limits
 
-- A prefix that delays writes but answers reads passes the probe, so it is found only by the timeout.
+- A prefix that delays writes but answers reads passes that probe, and needs [another](bugs/slow-uploads-to-one-prefix-delay-commits.md).
 - A write with an id may need an uncached segment in the slow prefix, and then fails. A takeover reads [mirrors](bugs/slow-data-prefix-blocks-takeover.md) of its pages and checkpoints.
   A refresh that must find a replaced row in such a segment [defers it](bugs/slow-data-prefix-stops-commits.md).

@@ -330,7 +330,13 @@ impl Store {
     /// [`Self::put_object`] for a data object that the caller renames after an error. It fails early if the prefix
     /// of `key` is slow or throttles it twice.
     pub async fn put_renamable_object(&self, key: &str, body: Vec<Bytes>) -> Result<()> {
-        let result = self.run_unless_slow(key, self.send_put(key, body, 2)).await;
+        let result = tokio::select! {
+            biased;
+            result = self.run_unless_slow(key, self.send_put(key, body, 2)) => result,
+            () = self.wait_until_uploads_hang(key) => {
+                Err(format_error!(Unavailable, "the store prefix of [{key}] does not answer uploads"))
+            }
+        };
         result.inspect_err(|_| self.0.health.record_failed_upload(key))
     }
 

@@ -7,13 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 
-use crate::layout::{DATA_PREFIX_COUNT, HEADS_PREFIX};
+use crate::layout::{DATA_PREFIX_COUNT, HEADS_PREFIX, parse_data_prefix};
 use crate::stalled_uploads::UploadKind;
 use crate::{BackendError, ETag, PutCondition, Store, UploadSample};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// It takes several full-size packets.
 static PROBE_BODY: [u8; 20 << 10] = [0; _];
+/// Between the probes beside a pending data upload. A prefix that delays reads too is found sooner.
+const PREFIX_PROBE_INTERVAL: Duration = Duration::from_millis(3_500);
 /// A longer upload is probed with this length.
 const MAX_PROBE_BYTES: u64 = 32 << 20;
 
@@ -48,6 +50,24 @@ impl Store {
     /// As [`Self::probe_upload`] with a body of one byte, whose duration does not depend on the bandwidth.
     pub async fn probe_upload_latency(&self, key: String, timeout: Duration) -> bool {
         self.probe_upload_length(key, 1, timeout).await
+    }
+
+    /// Returns once the data prefix of `key` does not answer an upload of one byte, and the next prefix promptly does.
+    pub(crate) async fn wait_until_uploads_hang(&self, key: &str) {
+        let Some(index) = parse_data_prefix(key) else { return std::future::pending().await };
+        let probe_prefix = |index: usize, timeout| {
+            self.probe_upload_latency(format!("data-{}/probe", index as u64 % DATA_PREFIX_COUNT), timeout)
+        };
+        loop {
+            self.get_environment().sleep(PREFIX_PROBE_INTERVAL).await;
+            let probes = futures::future::join(
+                probe_prefix(index, PROBE_TIMEOUT / 2),
+                probe_prefix(index + 1, PROBE_TIMEOUT / 4),
+            );
+            if !self.is_upload_congested() && Box::pin(probes).await == (false, true) {
+                return;
+            }
+        }
     }
 
     /// The uploads that have been unanswered for `duration`. A congested log explains that of any other object.

@@ -177,3 +177,43 @@ async fn release_includes_a_commit_that_waits_for_the_log() {
         assert_eq!(cluster.assert_no_garbage().await.document_count, 20, "seed {seed}");
     }
 }
+
+/// Expected failure: see `journal/bugs/idle-catalog-owner-stays-on-store-that-refuses-uploads.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no successor serves the shards")]
+async fn idle_indexer_leaves_a_log_prefix_that_refuses_uploads() {
+    let cluster = Cluster::start(1, 2, IndexerConfig::default()).await;
+    let (index, prefix) = (create_index(1, 1), list_used_log_prefixes(&cluster).remove(0));
+    cluster.write_documents(&index, &create_lines(0..10)).await;
+    cluster.sleep_seconds(60.0).await;
+    for number in 0..2 {
+        let prefix = prefix.clone();
+        cluster
+            .get_node(number)
+            .backend
+            .set_upload_rule(move |key, _| (!key.starts_with(&prefix)).then_some(Duration::ZERO));
+    }
+    cluster.sleep_seconds(30.0).await;
+    cluster.kill_node(0);
+    cluster.assign_all_shards(1);
+    let takeover = cluster.environment.run_with_timeout(Duration::from_secs(30), cluster.wait_until_served());
+    takeover.await.expect("no successor serves the shards");
+    cluster.assert_lines(&index, 10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_leaves_a_data_prefix_that_delays_only_uploads() {
+    let cluster = Cluster::start(1, 1, create_short_config()).await;
+    let node = cluster.get_node(0);
+    node.backend.set_upload_rule(|key, _| Some(FOREVER * u32::from(key.starts_with("data-3/"))));
+    let (mut commit_count, mut commit_time) = (0, cluster.get_time());
+    for number in 0..120 {
+        cluster.write_documents(&create_index(1, 1), &create_lines(number..number + 1)).await;
+        cluster.sleep_seconds(0.5).await;
+        if std::mem::replace(&mut commit_count, node.get_metric("commits_total")) != commit_count {
+            commit_time = cluster.get_time();
+        }
+        assert!(cluster.get_time() - commit_time < Duration::from_secs(12), "line {number}");
+    }
+    assert!(node.get_metric("background_errors_total") > 0);
+}
