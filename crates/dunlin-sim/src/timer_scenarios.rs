@@ -84,6 +84,9 @@ pub fn run_timer_scenario(seed: u64, scenario: TimerScenario) -> Report {
     indexer.max_exact_create_cost /= ID_COUNT_DIVISOR;
     let mut settings =
         Settings { indexer, searcher: SearcherConfig::default(), ..Settings::create_standard() };
+    if scenario == TimerScenario::GarbageMeetsItsBound {
+        settings.indexer.manifest_page_bytes = 1_024;
+    }
     if scenario == TimerScenario::FieldKeepsType {
         settings.coordinator.shards_per_indexer = 4;
     }

@@ -15,15 +15,18 @@ const INDEX_COUNT: usize = 12;
 const OBSERVATION_INTERVAL: Duration = Duration::from_secs(10);
 const LOAD_ROUND_COUNT: usize = 24;
 /// It includes the rewrite of every bundle that holds a dropped segment.
-const IDLE_DURATION: Duration = Duration::from_secs(90 * 60);
+const IDLE_DURATION: Duration = Duration::from_secs(150 * 60);
 
 impl Client {
-    async fn write_mixed_bulk(&self) -> Result<()> {
+    /// The last two indexes are new in each `round`, so their segments outlive the others in their bundle.
+    async fn write_mixed_bulk(&self, round: usize) -> Result<()> {
         let executor = &self.cluster.executor;
-        let create_target =
-            |number| TargetName { name: format!("logs-{number}"), auto_create: AutoCreate::Index };
+        let create_target = |number| TargetName {
+            name: format!("logs-{number}-{}", if number + 2 < INDEX_COUNT { 0 } else { round }),
+            auto_create: AutoCreate::Index,
+        };
         let create_item = |_| WriteItem {
-            target: executor.draw_index(0..INDEX_COUNT).min(executor.draw_index(0..INDEX_COUNT)),
+            target: executor.draw_index(0..INDEX_COUNT),
             action: ItemAction::Index,
             condition: WriteCondition::None,
             id: executor.draw_bool(0.3).then(|| executor.draw_index(0..50).to_string()),
@@ -37,7 +40,7 @@ impl Client {
     pub(super) async fn check_garbage_ages(&self) -> Result<()> {
         let (cluster, executor) = (&self.cluster, &self.cluster.executor);
         for round in 0..LOAD_ROUND_COUNT {
-            self.write_mixed_bulk().await?;
+            self.write_mixed_bulk(round).await?;
             executor.sleep(executor.draw_duration(0.0..10.0)).await;
             if round == LOAD_ROUND_COUNT - 3 {
                 let indexer = self.get_indexer().process;
