@@ -31,6 +31,8 @@ const HARD_PRESSURE: f64 = 1.25;
 /// A router's check foresees neither new columns nor other routers' batches. A batch that takes more memory than this
 /// waits until all of it fits below `HEAVIEST_WRITER_PRESSURE`, even if it is admitted, so that light writers still pass.
 pub(crate) const MAX_UNCHECKED_BYTES: usize = 16 << 20;
+/// The same for the stored documents that one record rewrites. A request may log such a record on each shard in turn.
+pub(crate) const MAX_UNCHECKED_REWRITE_BYTES: usize = 4 << 20;
 /// A batch of any size passes below this pressure.
 const MIN_THRESHOLD: f64 = 0.35;
 /// The most that one batch's columns add, so that it delays the next such batch but no light index.
@@ -252,6 +254,15 @@ fn summarize_batch(batch: &WriteBatch) -> BatchSummary {
 /// The memory of `batch` once it is buffered.
 pub(crate) fn count_buffered_bytes(batch: &WriteBatch) -> usize {
     batch.payload.len() + batch.operations.len() * OPERATION_BYTES + batch.indexes.len() * INDEX_WRITES_BYTES
+}
+
+/// The stored documents that a small batch of updates rewrites are logged like a large batch, so they wait like one.
+pub(crate) async fn admit_rewrite(shard: &Shard, source_bytes: usize) -> Result<()> {
+    if source_bytes > MAX_UNCHECKED_REWRITE_BYTES {
+        let timeout = shard.node.config.admission_timeout / 2;
+        wait_for_budget(shard, 0, HEAVIEST_WRITER_PRESSURE, timeout).await?;
+    }
+    Ok(())
 }
 
 /// Admits a batch and its decoded continuations as a whole. Also returns the shard's headroom when they arrived.

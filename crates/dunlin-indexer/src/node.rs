@@ -37,6 +37,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(400);
 /// Each has about 8 MiB at most, and one message counts as at most half of them.
 pub(crate) const MAX_DECODED_CONTINUATION_COUNT: usize = 24;
 
+/// One batch counts as at most half of it.
+pub(crate) const MAX_REWRITE_MIB: usize = 96;
+
 /// The ids of one index that writes may look up in segments at once.
 pub(crate) const LOOKUP_IDS_PER_CORE: usize = 2_048;
 
@@ -80,6 +83,9 @@ pub(crate) struct Node {
     pub update_locks: [tokio::sync::Mutex<()>; 256],
     /// For the stored sources that updates read. In the node's budget they would leave no room for their own merges.
     pub source_budget: Arc<dunlin_core::MemoryBudget>,
+    /// One permit per MiB of the large sources that a batch has read for its next record. `source_budget` refuses no
+    /// request for its own memory, and one request may update every shard at once.
+    pub rewrite_permits: Semaphore,
     /// Gets of large sources begin one at a time.
     pub large_get_queue: tokio::sync::Mutex<()>,
     /// By a hash of the index, so that a segment that cannot be read delays no other index. One permit per id of a batch.
@@ -147,6 +153,7 @@ impl Node {
             warming_permits: Semaphore::new(config.max_merge_bytes as usize / 2),
             upload_limiter: UploadLimiter::new(environment),
             source_budget: dunlin_core::MemoryBudget::new(environment.get_memory_budget().get_capacity() / 2),
+            rewrite_permits: Semaphore::new(MAX_REWRITE_MIB),
             large_get_queue: Default::default(),
             update_locks: std::array::from_fn(|_| Default::default()),
             lookup_permits: std::array::from_fn(|_| {

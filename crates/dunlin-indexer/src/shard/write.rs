@@ -28,11 +28,12 @@ use super::log_payload::create_log_payload;
 use super::progress::BatchDeadline;
 use crate::accounting::Reservation;
 use crate::admission::{
-    MAX_UNCHECKED_BYTES, admit_batch, count_buffered_bytes, get_headroom, is_store_unreachable,
+    MAX_UNCHECKED_BYTES, MAX_UNCHECKED_REWRITE_BYTES, admit_batch, admit_rewrite, count_buffered_bytes,
+    get_headroom, is_store_unreachable,
 };
 use crate::format::entry::IndexSettings;
 use crate::format::record::Record;
-use crate::node::{LOOKUP_IDS_PER_CORE, MAX_DECODED_CONTINUATION_COUNT, Node};
+use crate::node::{LOOKUP_IDS_PER_CORE, MAX_DECODED_CONTINUATION_COUNT, MAX_REWRITE_MIB, Node};
 use crate::state::lookup::Lookups;
 use crate::state::resolve::{
     RequestProgress, Resolution, find_resume_point, get_operation_id, resolve_batch, validate_batch,
@@ -354,7 +355,7 @@ impl Shard {
         let (mut lookups, updated_index) = self.prepare_lookups(batch).await?;
         let (mut merger, mut update_guard, mut update_memory) = (UpdateMerger::default(), None, None);
         let (node, tenant, mut previous_position) = (&self.node, batch.tenant.unwrap_or_default(), None);
-        let mut lookup_permit = None;
+        let (mut lookup_permit, mut rewrite_permit) = (None, None);
         loop {
             let step = {
                 let mut state = self.lock_writable_state()?;
@@ -405,7 +406,8 @@ impl Shard {
             };
             match step {
                 NextStep::Continue(position) => {
-                    (update_guard, lookup_permit) = (None, None);
+                    (update_guard, lookup_permit, rewrite_permit) = (None, None, None);
+                    merger.release_record();
                     // Other writes queue in the log behind at most two of these records.
                     if let Some(previous_position) = previous_position.replace(position) {
                         self.confirm_record(previous_position, deadline).await?;
@@ -418,6 +420,7 @@ impl Shard {
                         Some(self.wait_in_queue(deadline, node.update_locks[lock_index].lock()).await?);
                     // The preceding holders may have logged far more than the bytes that they were admitted with.
                     drop(reservation);
+                    admit_rewrite(self, merger.count_pending_bytes()).await?;
                     (reservation, _) = admit_batch(self, batch, &[]).await?;
                 }
                 NextStep::MergeUpdates => {
@@ -431,6 +434,15 @@ impl Shard {
                 NextStep::ReadSegments => {
                     self.read_for_batch(&list_documents(batch), &mut lookups, &mut lookup_permit, deadline)
                         .await?;
+                    let source_bytes = std::mem::take(&mut lookups.missing_source_bytes);
+                    if source_bytes > MAX_UNCHECKED_REWRITE_BYTES
+                        && rewrite_permit.is_none()
+                        && update_guard.is_none()
+                    {
+                        let permit_count = (source_bytes >> 20).min(MAX_REWRITE_MIB / 2) as u32;
+                        let acquisition = node.rewrite_permits.acquire_many(permit_count);
+                        rewrite_permit = Some(self.wait_in_queue(deadline, acquisition).await?);
+                    }
                     for mut row in Box::pin(self.read_missing_sources(&mut lookups)).await? {
                         merger.intern_source(row.metadata.sequence, &mut row.source);
                     }

@@ -115,6 +115,8 @@ pub(crate) struct Lookups {
     missing_scans: BTreeSet<IndexUuid>,
     /// The numbers of the rows whose sources the next attempt needs.
     pub missing_sources: BTreeMap<SegmentId, (PinnedSegment, BTreeSet<u32>)>,
+    /// The estimated length of `missing_sources`.
+    pub missing_source_bytes: usize,
     /// Per attempt, whether each segment of an index has its hashes in memory or has been scanned.
     checked_indexes: HashMap<IndexUuid, bool>,
     /// Per attempt.
@@ -141,6 +143,7 @@ impl Lookups {
         if let Some((id, row_number)) = row.address.location
             && let Some(live) = index.get_segment(id)
         {
+            self.missing_source_bytes += row.estimated_source_bytes;
             self.missing_sources
                 .entry(id)
                 .or_insert_with(|| (live.pin_segment(), BTreeSet::new()))

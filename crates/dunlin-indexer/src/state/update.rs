@@ -79,6 +79,12 @@ impl UpdateMerger {
         (self.inline_bytes, self.has_discarded_results) = (0, false);
     }
 
+    /// Frees the sources and the results of a record that has been logged.
+    pub(crate) fn release_record(&mut self) {
+        self.stored_sources.clear();
+        self.discard_results();
+    }
+
     /// Gives the row with `sequence` the same `Bytes` in every attempt, even if it has moved to another segment.
     /// An empty `source` was not read.
     pub(crate) fn intern_source(&mut self, sequence: SequenceNumber, source: &mut Bytes) {
@@ -111,6 +117,12 @@ impl UpdateMerger {
 
     pub(super) fn count_pending_updates(&self) -> usize {
         self.pending_updates.len()
+    }
+
+    /// The length of the stored sources of the pending updates.
+    pub(crate) fn count_pending_bytes(&self) -> usize {
+        let ranges = self.pending_updates.iter().map(|update| get_memory_range(&update.stored));
+        dunlin_core::HashSet::from_iter(ranges).into_iter().map(|(_, length)| length).sum()
     }
 
     pub(super) fn is_attempt_void(&self) -> bool {

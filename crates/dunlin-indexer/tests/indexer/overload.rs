@@ -321,3 +321,27 @@ async fn refuses_delayed_write_with_too_little_time_for_slow_log() {
     let expected = [Err(ErrorKind::Overloaded), Ok(Headroom::Ample)];
     assert_eq!(check_admission_with_slow_log(Duration::from_secs(3)).await, expected);
 }
+
+/// No commit succeeds, and each admitted update rewrites 5 MiB, of a limit of 64.
+#[tokio::test(start_paused = true)]
+async fn updates_of_large_documents_leave_memory_to_other_writes() {
+    let config = IndexerConfig { max_uncommitted_bytes: 64 << 20, ..IndexerConfig::default() };
+    let (cluster, index) = (Cluster::start(1, 1, config).await, create_index(1, 1));
+    let source = format!(r#"{{"text":"{}"}}"#, " ".repeat(5 << 20));
+    for number in 0..12 {
+        cluster.write_document(&index, create_put(&number.to_string(), &source)).await.unwrap();
+    }
+    cluster.sleep_seconds(12.0).await;
+    cluster.get_node(0).backend.set_rule(|method, key| {
+        (method == Method::Put && key.starts_with("data-")).then_some(Fault::Delay(Duration::from_secs(60)))
+    });
+    let mut applied_count = 0;
+    for number in 0..12 {
+        let mut batch = cluster.create_batch(&index, &[create_update(&number.to_string(), r#"{"n":1}"#)]);
+        batch.is_admitted = true;
+        applied_count += usize::from(cluster.call_node(0, &batch).await.is_ok());
+    }
+    assert_eq!(applied_count, 9);
+    let batch = cluster.create_batch(&create_index(2, 2), &create_lines(0..1));
+    cluster.call_node(0, &batch).await.unwrap();
+}
