@@ -129,7 +129,7 @@ pub(crate) async fn run_streams(node: Arc<Node>) {
     let stream = tokio::select! {
         biased;
         stream = supervise_streams => stream,
-        never = node.segments.adjust_rates(&node.config) => match never {},
+        never = node.segments.adjust_rates(&node.config, &node.delayed_bytes) => match never {},
         never = upload_monitor.run_probes(&node) => match never {},
         never = upload_monitor.run_comparisons(&node) => match never {},
         never = run_stream_sweeps(&node) => match never {},

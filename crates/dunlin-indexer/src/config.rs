@@ -30,7 +30,8 @@ pub struct IndexerConfig {
     pub max_fresh_bytes: usize,
     /// Small recent segments stay in memory, up to this many bytes, before they move to the disk cache.
     pub max_resident_bytes: usize,
-    /// The rate of chunks to searchers, past which stored ones are declined. It falls to a quarter while writes are late.
+    /// The rate of chunks to searchers, past which stored ones are declined. It falls to a quarter while writes are late,
+    /// and further while they are delayed.
     pub served_bytes_per_core_second: u64,
     /// The rate at which merges, bundle rewrites and cache warming read the store.
     pub background_bytes_per_core_second: u64,

@@ -1,7 +1,7 @@
 //! Orders a node's uploads while its log is congested: merges yield to commits, and commits to the log.
 //! See `journal/upload-priorities.md`.
 //!
-//! Invariant: the log, probes and RPCs never pass through it. Commits always progress, and a merge waits for at most
+//! Invariant: the log, probes, RPCs and the commits of moving shards never pass through it. Commits always progress, and a merge waits for at most
 //! `MAX_MERGE_DELAY` per part.
 
 use std::time::Duration;
@@ -30,12 +30,15 @@ impl UploadLimiter {
         }
     }
 
-    /// Returns `None`, without a permit, as soon as `log` is not congested.
-    pub(crate) async fn acquire_commit_permit(&self, log: &LogWriter) -> Option<SemaphorePermit<'_>> {
+    /// Returns `None`, without a permit, as soon as `must_queue` is false.
+    pub(crate) async fn acquire_commit_permit(
+        &self,
+        must_queue: impl Fn() -> bool,
+    ) -> Option<SemaphorePermit<'_>> {
         tokio::select! {
             biased;
             permit = self.permits.acquire() => permit.ok(),
-            () = self.wait_while(|| log.is_congested()) => None,
+            () = self.wait_while(must_queue) => None,
         }
     }
 

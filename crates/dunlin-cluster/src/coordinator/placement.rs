@@ -10,11 +10,13 @@ use dunlin_core::limits::MAX_SHARD_COUNT;
 use dunlin_core::{MonotonicTime, NodeId, ShardId};
 
 use super::CoordinatorConfig;
-use super::health::{EjectionCause, MAX_REMAINING_UTILIZATION};
+use super::health::EjectionCause;
 use crate::{Member, ShardLoad, Zone};
 
 /// The share of a new one-second sample in a smoothed rate.
 const SMOOTHING_FACTOR: f64 = 0.1;
+/// Per sample.
+const PEAK_DECAY_FACTOR: f32 = 0.9;
 /// A shard weighs its write rate plus the larger of this rate and half the mean, so idle shards spread too.
 const MIN_BASE_BYTES_PER_SECOND: f64 = 250_000.0;
 /// An indexer below this fraction of both the mean weight and the mean shard count is given shards.
@@ -27,6 +29,8 @@ pub(super) const BUSY_UTILIZATION: f32 = 0.75;
 const BUSY_SAMPLE_COUNT: u32 = 20;
 /// Moves wait until every shard is being served, but no longer than this after the last change.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Replaces it while only planned moves are unfinished. Their owners still serve, and may be unable to commit for long.
+const PLANNED_MOVE_TIMEOUT: Duration = Duration::from_secs(8);
 /// When most shards need an owner and indexers are missing, they are assigned once no further indexer has arrived
 /// for this long, and at the latest after the timeout. Otherwise the first to arrive would get all of them.
 const ARRIVAL_PERIOD: Duration = Duration::from_millis(1_500);
@@ -100,6 +104,10 @@ pub(super) struct ShardPlacer {
     /// The first and the last of the latest series of arrivals.
     arrival_times: Option<(MonotonicTime, MonotonicTime)>,
     busy_sample_count: u32,
+    /// The highest recent CPU utilization of each indexer. One that waits for the store uses little for a moment.
+    peak_utilizations: BTreeMap<NodeId, f32>,
+    /// The last assignment of a failed owner's shard.
+    failover_time: Option<MonotonicTime>,
     /// By shard number, when a heavy shard left an ejected indexer.
     heavy_shed_times: BTreeMap<usize, MonotonicTime>,
     /// By shard number, when a shard left a lost or ejected indexer.
@@ -171,6 +179,12 @@ impl ShardPlacer {
                 *rate += factor * (load.bytes_per_second as f64 - *rate);
             }
         }
+        let decay_peak = |indexer: &IndexerLoad| {
+            let peak =
+                self.peak_utilizations.get(&indexer.member.id).map_or(0.0, |peak| peak * PEAK_DECAY_FACTOR);
+            (indexer.member.id, peak.max(indexer.cpu_utilization))
+        };
+        self.peak_utilizations = indexers.iter().map(decay_peak).collect();
         self.has_rates |= indexers.iter().any(|indexer| !indexer.shards.is_empty());
     }
 
@@ -254,6 +268,9 @@ impl ShardPlacer {
             let remaining_owner =
                 owners[index].filter(|owner| indexers.iter().any(|indexer| indexer.member.id == *owner));
             self.displacement_times.extend(owners[index].map(|_| (index, now)));
+            if owners[index].is_some() && remaining_owner.is_none() {
+                self.failover_time = Some(now);
+            }
             owners[index] = owner.or(remaining_owner);
             self.change_time = now;
         }
@@ -355,16 +372,14 @@ impl ShardPlacer {
             / weights.iter().sum::<f64>();
         let is_overloaded =
             |indexer: &IndexerLoad| indexer.is_refusing || indexer.queue_pressure > BUSY_UTILIZATION;
-        // An outlier that only adds latency is better than a busy target.
-        let max_utilization =
-            if is_overloaded(outlier) { MAX_REMAINING_UTILIZATION } else { BUSY_UTILIZATION };
         let has_capacity = |id: NodeId, total: f64| {
             indexers.iter().find(|indexer| indexer.member.id == id).is_some_and(|indexer| {
                 let served_weight: f64 =
                     indexer.shards.iter().filter_map(|load| weights.get(usize::from(load.shard.0))).sum();
-                let utilization =
-                    f64::from(indexer.cpu_utilization) + (total - served_weight) * cpu_per_weight;
-                !is_overloaded(indexer) && utilization <= f64::from(max_utilization)
+                let peak =
+                    self.peak_utilizations.get(&id).map_or(0.0, |peak| *peak).max(indexer.cpu_utilization);
+                let utilization = f64::from(peak) + (total - served_weight) * cpu_per_weight;
+                !is_overloaded(indexer) && utilization <= f64::from(BUSY_UTILIZATION)
             })
         };
         let heavy_weight = HEAVY_SHARD_RATIO * weights.iter().sum::<f64>() / weights.len() as f64;
@@ -376,17 +391,19 @@ impl ShardPlacer {
             .collect();
         shards.sort_by(|left, right| weights[*right].total_cmp(&weights[*left]));
         if !outlier.is_stalling() {
-            let is_due = now - self.change_time >= STEP_INTERVAL;
+            // A successor's backlog ends by itself.
+            let is_due = now - self.change_time >= STEP_INTERVAL
+                && self.failover_time.is_none_or(|time| now - time >= SETTLE_TIMEOUT);
             shards = shards.get(1).or(shards.first()).filter(|_| is_due).into_iter().copied().collect();
         }
         for index in shards {
-            let mut candidates = Totals(totals.0.clone());
-            if !outlier.is_stalling() {
-                candidates.0.retain(|id, total| has_capacity(*id, *total + weights[index]));
-            }
-            let Some(target) = self.find_standby(index, &candidates).or(candidates.find_lightest()) else {
-                return;
+            let target = if outlier.is_stalling() {
+                self.find_standby(index, &totals).or(totals.find_lightest())
+            } else {
+                let mut candidates = totals.list_ascending().into_iter();
+                candidates.find(|(id, total)| has_capacity(*id, total + weights[index])).map(|(id, _)| id)
             };
+            let Some(target) = target else { return };
             totals.add_weight(Some(target), weights[index]);
             (owners[index], self.change_time) = (Some(target), now);
             self.displacement_times.insert(index, now);
@@ -404,6 +421,16 @@ impl ShardPlacer {
         let weights = self.compute_weights(owners.len());
         let mut totals = Totals::new(owners, indexers, &weights);
         let Some(lightest_total) = totals.0.values().copied().reduce(f64::min) else { return };
+        // An ejected indexer takes no shard, but gives some if it has more than its share.
+        let mean_of_all = weights.iter().sum::<f64>() / indexers.len() as f64;
+        for indexer in
+            indexers.iter().filter(|indexer| indexer.can_keep_shards() && !indexer.can_take_shards())
+        {
+            let own_weights =
+                owners.iter().zip(&weights).filter(|(owner, _)| **owner == Some(indexer.member.id));
+            let total: f64 = own_weights.map(|(_, weight)| weight).sum();
+            totals.0.extend((total > OVERLOADED_RATIO * mean_of_all).then_some((indexer.member.id, total)));
+        }
         let mean = totals.0.values().sum::<f64>() / totals.0.len() as f64;
         let is_busy = indexers.iter().any(|indexer| {
             indexer.cpu_utilization.max(indexer.queue_pressure) > BUSY_UTILIZATION
@@ -413,6 +440,8 @@ impl ShardPlacer {
         let is_settled = owners.iter().enumerate().all(|(index, owner)| {
             indexers.iter().any(|indexer| Some(indexer.member.id) == *owner && indexer.serves_shard(index))
         });
+        let are_all_served =
+            (0..owners.len()).all(|index| indexers.iter().any(|indexer| indexer.serves_shard(index)));
         let is_due =
             lightest_total == 0.0 || self.rebalance_time.is_none_or(|time| now - time >= REBALANCE_INTERVAL);
         let is_underloaded = |(id, total): (&NodeId, &f64)| {
@@ -429,7 +458,11 @@ impl ShardPlacer {
         } else if is_due && self.busy_sample_count >= BUSY_SAMPLE_COUNT {
             self.goal.get_or_insert(BalancingGoal::Offload);
         }
-        let step_interval = if is_settled { STEP_INTERVAL } else { SETTLE_TIMEOUT };
+        let step_interval = match (is_settled, are_all_served) {
+            (true, _) => STEP_INTERVAL,
+            (false, true) => PLANNED_MOVE_TIMEOUT,
+            (false, false) => SETTLE_TIMEOUT,
+        };
         let Some(goal) = self.goal.as_ref().filter(|_| now - self.change_time >= step_interval) else {
             return;
         };
@@ -437,6 +470,7 @@ impl ShardPlacer {
         // A shard that stays in its zone keeps its searchers.
         let zones = list_zones(indexers);
         let get_zone = |id: NodeId| zones.get(&id);
+        let mut has_paused_target = false;
         for _ in 0..owners.len().div_ceil(SHARDS_PER_MOVE).max(MIN_MOVES_PER_STEP) {
             let is_displaced = |index, _| self.displacement_times.contains_key(&index);
             let is_within_zone = |index: usize, target| owners[index].and_then(get_zone) == get_zone(target);
@@ -444,7 +478,7 @@ impl ShardPlacer {
                 .or_else(|| find_move(owners, &weights, &totals, mean, goal, is_within_zone))
                 .or_else(|| find_move(owners, &weights, &totals, mean, goal, |_, _| true))
             else {
-                self.goal = None;
+                self.goal.take_if(|_| !has_paused_target);
                 return;
             };
             totals.add_weight(owners[index], -weights[index]);
@@ -454,7 +488,8 @@ impl ShardPlacer {
             (self.change_time, self.rebalance_time, self.busy_sample_count) = (now, Some(now), 0);
             // An indexer that was ejected may become slow again, so it gets one shard per step.
             if indexers.iter().any(|indexer| indexer.member.id == target && indexer.was_ejected) {
-                return;
+                totals.0.remove(&target);
+                has_paused_target = true;
             }
         }
     }
@@ -472,8 +507,10 @@ fn find_move(
 ) -> Option<(usize, NodeId)> {
     let totals = totals.list_ascending();
     let (&(target, target_total), source_ratio) = match goal {
-        BalancingGoal::Fill(targets) => (totals.iter().find(|(id, _)| targets.contains(id))?, 1.0),
-        BalancingGoal::Offload => (totals.first()?, OVERLOADED_RATIO),
+        BalancingGoal::Fill(targets) => {
+            (totals.iter().find(|(id, total)| targets.contains(id) && *total < mean)?, 1.0)
+        }
+        BalancingGoal::Offload => (totals.first().filter(|(_, total)| *total < mean)?, OVERLOADED_RATIO),
     };
     totals.iter().rev().filter(|(_, total)| *total > source_ratio * mean).find_map(
         |&(source, source_total)| {
@@ -570,7 +607,7 @@ mod tests {
     #[test]
     fn backlogged_indexer_sheds_only_to_indexers_with_capacity() {
         for (cpu_utilization, is_refusing, are_others_refusing, expected_count) in
-            [(0.5, false, false, 1), (0.7, false, false, 0), (0.7, true, false, 1), (0.5, true, true, 0)]
+            [(0.5, false, false, 1), (0.7, false, false, 0), (0.7, true, false, 0), (0.5, true, true, 0)]
         {
             let (mut tier, mut placer) = (Tier::new(6, 3, |_| 1_000_000), ShardPlacer::default());
             tier.members[0].quarantine = Some(crate::QuarantineCause::Slow);
@@ -583,6 +620,49 @@ mod tests {
                 owners.iter().zip(&tier.owners).filter(|(new, old)| new != old).count(),
                 expected_count
             );
+        }
+    }
+
+    #[test]
+    fn successor_sheds_nothing_during_its_first_30_seconds() {
+        let (mut tier, mut placer) = (Tier::new(6, 3, |_| 1_000_000), ShardPlacer::default());
+        tier.members[1].quarantine = Some(crate::QuarantineCause::Slow);
+        let (mut owners, mut indexers) = (tier.owners.clone(), tier.list_indexers(0.3));
+        placer.adopt_indexers(indexers.iter().map(|indexer| indexer.member.id).collect());
+        indexers.remove(0);
+        indexers[0].ejection_cause = Some(EjectionCause::Backlog);
+        placer.assign_orphaned_shards(
+            &mut owners,
+            &indexers,
+            &CoordinatorConfig::default(),
+            MonotonicTime::default(),
+        );
+        for (seconds, expected_count) in [(6, 8), (30, 7)] {
+            placer.shed_shards(
+                &mut owners,
+                &indexers,
+                &indexers[0],
+                MonotonicTime(Duration::from_secs(seconds)),
+            );
+            assert_eq!(owners.iter().filter(|owner| **owner == Some(NodeId(1))).count(), expected_count);
+        }
+    }
+
+    /// Indexers 4 and 5 are empty, and 0, which is ejected, has their shards. 4 was ejected before.
+    #[test]
+    fn returned_indexers_are_filled_from_an_ejected_one_and_beside_unfinished_moves() {
+        let (mut tier, mut placer) = (Tier::new(6, 3, |_| 1_000_000), ShardPlacer::default());
+        tier.members[0].quarantine = Some(crate::QuarantineCause::Slow);
+        let moved_loads = [std::mem::take(&mut tier.loads[4]), std::mem::take(&mut tier.loads[5])].concat();
+        moved_loads.iter().for_each(|load| tier.owners[usize::from(load.shard.0)] = Some(NodeId(0)));
+        tier.loads[0].extend(moved_loads);
+        let (mut owners, mut indexers) = (tier.owners.clone(), tier.list_indexers(0.7));
+        indexers[4].was_ejected = true;
+        for (seconds, expected_counts) in [(100, [15, 8, 8, 8, 1, 8]), (108, [14, 8, 8, 8, 2, 8])] {
+            placer.rebalance_shards(&mut owners, &indexers, MonotonicTime(Duration::from_secs(seconds)));
+            let count_shards = |id| owners.iter().filter(|owner| **owner == Some(NodeId(id))).count();
+            let counts = [0, 1, 2, 3, 4, 5].map(count_shards);
+            assert_eq!(counts, expected_counts);
         }
     }
 

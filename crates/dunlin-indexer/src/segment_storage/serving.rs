@@ -34,6 +34,8 @@ const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(50);
 const SHARE_DECREASE_FACTOR: f64 = 0.9;
 const SHARE_INCREMENT: f64 = 0.03;
 const MIN_SHARE: f64 = 0.25;
+/// Replaces `MIN_SHARE` while the node delays writes.
+const MIN_OVERLOADED_SHARE: f64 = 0.05;
 
 #[derive(Clone, Copy, PartialEq)]
 enum ReadClass {
@@ -202,14 +204,21 @@ impl SegmentStorage {
 
     /// The rates follow the cores that the process may use now. That of chunks also falls while the log or the event
     /// loop is late, which shows a saturated link or CPU of any capacity.
-    pub(crate) async fn adjust_rates(&self, config: &crate::IndexerConfig) -> Infallible {
+    pub(crate) async fn adjust_rates(
+        &self,
+        config: &crate::IndexerConfig,
+        delayed_bytes: &crate::accounting::ByteCounter,
+    ) -> Infallible {
         let mut share: f64 = 1.0;
         loop {
             let expected_time = self.environment.get_monotonic_time() + ADJUSTMENT_INTERVAL;
             self.environment.sleep_until(expected_time).await;
             let lag = self.environment.get_monotonic_time() - expected_time;
             share = match lag > MAX_EVENT_LOOP_LAG || self.is_congested.load(Ordering::Relaxed) {
-                true => MIN_SHARE.max(share * SHARE_DECREASE_FACTOR),
+                true if delayed_bytes.get_bytes() > 0 => {
+                    MIN_OVERLOADED_SHARE.max(share * SHARE_DECREASE_FACTOR)
+                }
+                true => MIN_SHARE.min(share + SHARE_INCREMENT).max(share * SHARE_DECREASE_FACTOR),
                 false => (share + SHARE_INCREMENT).min(1.0),
             };
             let compute_rate = |core_rate| super::compute_node_rate(&self.environment, core_rate);

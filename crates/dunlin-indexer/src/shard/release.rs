@@ -31,6 +31,9 @@ pub(super) const MOVE_RETRY_DELAY: Duration = Duration::from_secs(5);
 const PREPARATION_PERIOD: Duration = Duration::from_millis(1_500);
 /// A target with many id hashes to load gets this long.
 const PREPARATION_TIMEOUT: Duration = Duration::from_millis(3_500);
+/// It also gets the time to load them at this rate, since writes would otherwise wait for the rest.
+const MIN_LOADED_IDS_PER_SECOND: f64 = 1e6;
+const MAX_ID_LOAD_DURATION: Duration = Duration::from_secs(30);
 const MAX_OFFERED_PAGE_COUNT: usize = 32;
 
 /// How far a shard's release has come. No flag is ever cleared.
@@ -73,6 +76,11 @@ impl Shard {
             || self.node.membership.list_departing_shards().contains(&self.id)
     }
 
+    /// The writes of an overloaded node wait anyway, and only a move relieves it.
+    fn get_move_commit_timeout(&self) -> Duration {
+        MOVE_COMMIT_TIMEOUT * if self.node.delayed_bytes.get_bytes() > 0 { 2 } else { 1 }
+    }
+
     /// Returns a head with every operation, in phase `Closing`, or `None` if the shard goes on serving.
     pub(super) async fn prepare_final_head(
         self: &Arc<Self>,
@@ -82,18 +90,27 @@ impl Shard {
         self.node.segments.set_previous_owner(self.id, None);
         let is_planned = || self.is_departing() && !self.release.is_requested();
         let start_time = self.node.get_time();
+        let id_count: usize =
+            self.state.lock().indexes.values().map(|index| index.id_filter.get_id_count()).sum();
+        let load_duration = Duration::from_secs_f64(id_count as f64 / MIN_LOADED_IDS_PER_SECOND);
+        let preparation_deadline = start_time + PREPARATION_TIMEOUT + load_duration.min(MAX_ID_LOAD_DURATION);
         // A fast commit shows that the store accepts one, and leaves little for the one that writes wait for.
         while is_planned() {
             let commit_time = self.node.get_time();
             self.commit_state(committer).await?;
-            if self.node.get_time() - commit_time <= MOVE_COMMIT_TIMEOUT {
-                break;
+            let now = self.node.get_time();
+            if now - commit_time <= self.get_move_commit_timeout() {
+                let preparation =
+                    self.wait_until(|| self.release.has_successor.load(Ordering::Acquire) || !is_planned());
+                let deadline = preparation_deadline.min(now + PREPARATION_TIMEOUT);
+                if self.node.environment.run_until(deadline, preparation).await.is_some()
+                    || deadline == preparation_deadline
+                {
+                    break;
+                }
             }
         }
         self.wait_for_time(start_time + PREPARATION_PERIOD).await;
-        let preparation =
-            self.wait_until(|| self.release.has_successor.load(Ordering::Acquire) || !is_planned());
-        self.node.environment.run_until(start_time + PREPARATION_TIMEOUT, preparation).await;
         self.wait_until_visible(self.get_durable_sequence()).await?;
         // The final commit repeats whatever fails here.
         let _ = self.refresh_buffers(&HashSet::default()).await;
@@ -103,7 +120,7 @@ impl Shard {
         self.set_phase(Phase::Closing);
         let applied_sequence = self.state.lock().applied_sequence;
         let reopen_after_timeout = async {
-            self.node.environment.sleep(MOVE_COMMIT_TIMEOUT).await;
+            self.node.environment.sleep(self.get_move_commit_timeout()).await;
             self.set_phase(Phase::Serving);
             std::future::pending::<Infallible>().await
         };

@@ -68,7 +68,9 @@ impl Shard {
 
     async fn upload_object(&self, object: ObjectId, body: Vec<Bytes>) -> Result<()> {
         let (node, byte_count) = (&self.node, body.iter().map(|part| part.len() as u64).sum());
-        let _permit = node.upload_limiter.acquire_commit_permit(&self.log).await;
+        // An overloaded node recovers only once a move has ended, and the other shards' commits would make it too slow.
+        let must_queue = || self.log.is_congested() && !self.is_departing() && !self.release.is_requested();
+        let _permit = node.upload_limiter.acquire_commit_permit(must_queue).await;
         node.store.put_renamable_object(&format_object_key(self.id, object), body).await?;
         node.metrics.uploaded_bytes.inc_by(byte_count);
         Ok(())

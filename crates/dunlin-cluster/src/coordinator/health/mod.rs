@@ -26,7 +26,7 @@ pub(super) use self::clock::TICK_INTERVAL;
 pub(super) use self::heartbeats::MAX_TIMEOUT;
 use self::links::LinkFailures;
 pub(super) use self::observations::{MemberObservations, Observations, Outcome};
-pub(super) use self::outliers::{EjectionCause, MAX_REMAINING_UTILIZATION};
+pub(super) use self::outliers::EjectionCause;
 pub(super) use self::probes::Probe;
 use crate::{ClusterState, QuarantineCause, Role, Zone};
 

@@ -17,7 +17,7 @@ const IDLE_UTILIZATION: f32 = 0.3;
 /// An indexer also counts as idle at its tier's median utilization, up to this.
 const MAX_IDLE_UTILIZATION: f32 = 0.45;
 /// The highest mean CPU utilization that an ejection may leave to the other members.
-pub const MAX_REMAINING_UTILIZATION: f32 = 0.9;
+const MAX_REMAINING_UTILIZATION: f32 = 0.9;
 /// A member is confirmed as an outlier if it was one in the last sample, and in this many of the last 8.
 const CONFIRMATION_SAMPLE_COUNT: u32 = 5;
 /// An indexer is also confirmed after this many consecutive stalls, since its shards have no other server and their
