@@ -142,7 +142,8 @@ impl DateFormat {
 
     pub(crate) fn parse_in_year(&self, text: &str, zone: &TimeZone, default_year: i16) -> Option<i128> {
         self.alternatives.iter().find_map(|alternative| match alternative {
-            Alternative::Epoch { unit_digits } => read::read_epoch(text, *unit_digits, false),
+            Alternative::Epoch { unit_digits } => read::read_epoch(text, *unit_digits, false)
+                .or_else(|| read::read_scientific_epoch(text, *unit_digits)),
             Alternative::Pattern(items) => read::read_date_in_year(items, text, zone, false, default_year),
         })
     }

@@ -4,13 +4,17 @@ use jiff::civil::{Date, ISOWeekDate, Time, Weekday};
 use jiff::tz::TimeZone;
 
 use crate::pattern::{COMPONENT_COUNT, Component, Item, MONTH_NAMES, WEEKDAY_NAMES};
-use crate::zone::{CYCLE_NANOSECONDS, CYCLE_YEARS, parse_time_zone, read_digits, read_offset};
+use crate::zone::{
+    CYCLE_NANOSECONDS, CYCLE_YEARS, STANDARD_TIME_ZONES, parse_zone_name, read_digits, read_offset,
+};
 
 #[derive(Clone, Default)]
 struct ParsedDate {
     components: [Option<i32>; COMPONENT_COUNT],
-    is_afternoon: bool,
+    is_afternoon: Option<bool>,
     zone: Option<TimeZone>,
+    /// `zone` was named by its standard time, which is the later of two equal local times.
+    is_standard_time: bool,
 }
 
 /// Nanoseconds since the epoch. With `round_up`, a missing time component takes its highest value.
@@ -32,6 +36,11 @@ pub(crate) fn read_date_in_year(
     }
     let local_time = parsed.build_date(default_year)?.to_datetime(parsed.build_time(round_up)?);
     let zone = parsed.zone.as_ref().unwrap_or(zone);
+    if parsed.is_standard_time
+        && let Ok(instant) = zone.to_ambiguous_timestamp(local_time).later()
+    {
+        return Some(instant.as_nanosecond());
+    }
     if let Ok(instant) = zone.to_timestamp(local_time) {
         return Some(instant.as_nanosecond());
     }
@@ -72,8 +81,9 @@ impl ParsedDate {
                 (component, found?)
             }
             Item::HalfDay => {
-                self.is_afternoon = strip_name(text, "PM").is_some();
-                return strip_name(text, if self.is_afternoon { "PM" } else { "AM" });
+                let is_afternoon = strip_name(text, "PM").is_some();
+                self.is_afternoon = Some(is_afternoon);
+                return strip_name(text, if is_afternoon { "PM" } else { "AM" });
             }
             Item::Offset { .. } | Item::ZoneName => return self.read_zone(text),
             Item::Optional(ref items) => {
@@ -81,8 +91,8 @@ impl ParsedDate {
                 return Some(attempt.read_items(items, text).inspect(|_| *self = attempt).unwrap_or(text));
             }
         };
-        self.components[component as usize] = Some(value.try_into().ok()?);
-        Some(rest)
+        let value = value.try_into().ok()?;
+        (*self.components[component as usize].get_or_insert(value) == value).then_some(rest)
     }
 
     fn read_zone<'a>(&mut self, text: &'a str) -> Option<&'a str> {
@@ -96,15 +106,31 @@ impl ParsedDate {
             return None;
         }
         let name = &text[..length];
-        let read_abbreviation = || {
-            let (_, hours) = crate::ZONE_OFFSETS.iter().find(|zone| zone.0 == name)?;
-            Some(TimeZone::fixed(jiff::tz::offset(*hours)))
-        };
-        self.zone = Some(parse_time_zone(name).ok().or_else(read_abbreviation)?);
+        self.zone = Some(parse_zone_name(name)?);
+        self.is_standard_time = STANDARD_TIME_ZONES.contains(&name);
         Some(&text[length..])
     }
 
+    /// Whether `component` is absent or has `expected`.
+    fn agrees_with(&self, component: Component, expected: impl Into<i32>) -> bool {
+        self.get_component(component).is_none_or(|value| value == expected.into())
+    }
+
+    /// `None` if a component conflicts with those that determine the date.
     fn build_date(&self, default_year: i16) -> Option<Date> {
+        let date = self.resolve_date(default_year)?;
+        let has_day = [Component::Day, Component::DayOfYear].map(|day| self.get_component(day).is_some());
+        let is_complete = self.get_component(Component::Year).is_some()
+            && (has_day[0] && self.get_component(Component::Month).is_some() || has_day[1]);
+        let is_consistent = !is_complete
+            || self.agrees_with(Component::Month, date.month())
+                && self.agrees_with(Component::Day, date.day())
+                && (self.get_component(Component::Weekday))
+                    .is_none_or(|weekday| weekday == i32::from(date.weekday().to_monday_one_offset()));
+        is_consistent.then_some(date)
+    }
+
+    fn resolve_date(&self, default_year: i16) -> Option<Date> {
         let get_or_first = |component| i8::try_from(self.get_component(component).unwrap_or(1)).ok();
         let week_year = self.get_component(Component::WeekYear);
         let year = self
@@ -131,8 +157,21 @@ impl ParsedDate {
         let hour = self
             .get_component(Component::Hour)
             .or(self.get_component(Component::ClockHour).map(|hour| if hour == 24 { 0 } else { hour }))
-            .or(half_day_hour
-                .map(|hour| if hour > 12 { 24 } else { hour % 12 + 12 * i32::from(self.is_afternoon) }));
+            .or(half_day_hour.map(|hour| {
+                if hour > 12 { 24 } else { hour % 12 + 12 * i32::from(self.is_afternoon == Some(true)) }
+            }));
+        let conflicts_with = |hour: i32| {
+            let differs = |component, period: i32| {
+                self.get_component(component).is_some_and(|value| value % period != hour % period)
+            };
+            self.is_afternoon.is_some_and(|is_afternoon| is_afternoon != (hour >= 12))
+                || differs(Component::ClockHour, 24)
+                || differs(Component::HalfDayHour, 12)
+                || differs(Component::HalfDayClockHour, 12)
+        };
+        if hour.is_some_and(conflicts_with) {
+            return None;
+        }
         let narrow =
             |value: Option<i32>, default: i8| value.map_or(Some(default), |value| value.try_into().ok());
         Time::new(
@@ -163,4 +202,14 @@ pub(crate) fn read_epoch(text: &str, unit_digits: u32, round_up: bool) -> Option
     let nanoseconds = digits.fold(0, |value, digit| value * 10 + i128::from(digit - b'0'));
     let sign = if whole.starts_with('-') { -1 } else { 1 };
     Some(i128::from(whole.parse::<i64>().ok()?) * unit + sign * nanoseconds)
+}
+
+/// As [`read_epoch`], for a count with an exponent. A query does not read one, since `12e4` may be an identifier.
+pub(crate) fn read_scientific_epoch(text: &str, unit_digits: u32) -> Option<i128> {
+    const MAX_UNIT_DIGITS: u32 = 19;
+    let (mantissa, exponent) = text.split_once(['e', 'E'])?;
+    let scaled_digits = unit_digits.checked_add_signed(exponent.parse().ok()?)?;
+    let nanoseconds = read_epoch(mantissa, scaled_digits.min(MAX_UNIT_DIGITS), false)?;
+    // A double has at most 17 significant digits, so none is lost.
+    nanoseconds.checked_mul(10_i128.checked_pow(scaled_digits.saturating_sub(MAX_UNIT_DIGITS))?)
 }

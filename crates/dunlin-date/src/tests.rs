@@ -44,6 +44,41 @@ fn parses_formats() {
 }
 
 #[test]
+fn refuses_components_that_conflict() {
+    for (format, valid_text, conflicting_text) in [
+        ("H:mm a", "15:04 PM", "3:04 PM"),
+        ("H:mm a", "0:04 AM", "12:04 AM"),
+        ("k a", "24 AM", "3 PM"),
+        ("H (h)", "15 (3)", "15 (4)"),
+        ("EEE yyyy-MM-dd", "Fri 2026-01-02", "Mon 2026-01-02"),
+        ("yyyy-MM-dd D", "2026-02-01 32", "2026-02-01 33"),
+        ("yyyy-MM-dd MMM", "2026-02-01 Feb", "2026-02-01 Mar"),
+    ] {
+        let parse_date = |text| DateFormat::parse(format).unwrap().parse_date(text, &TimeZone::UTC, false);
+        assert!(parse_date(valid_text).is_some(), "{valid_text}");
+        assert_eq!(parse_date(conflicting_text), None, "{conflicting_text}");
+    }
+}
+
+#[test]
+fn reads_zone_abbreviations() {
+    let format = DateFormat::parse("yyyy-MM-dd HH:mm z").unwrap();
+    for (text, expected) in [
+        ("2026-10-25 02:30 CET", Some("2026-10-25T01:30:00Z")),
+        ("2026-10-25 02:30 CEST", Some("2026-10-25T00:30:00Z")),
+        ("2026-10-25 03:30 EET", Some("2026-10-25T01:30:00Z")),
+        ("2026-10-25 02:30 Europe/Berlin", Some("2026-10-25T00:30:00Z")),
+        ("2026-03-29 02:30 CET", Some("2026-03-29T01:30:00Z")),
+        ("2026-03-02 12:00 MSK", Some("2026-03-02T09:00:00Z")),
+        ("2013-03-02 12:00 MSK", Some("2013-03-02T08:00:00Z")),
+        ("2026-03-02 12:00 ACDT", Some("2026-03-02T01:30:00Z")),
+        ("2026-03-02 12:00 IST", None),
+    ] {
+        assert_eq!(format.parse_date(text, &TimeZone::UTC, false), expected.map(parse_instant), "{text}");
+    }
+}
+
+#[test]
 fn writes_formats() {
     let instant = parse_instant("2026-01-02T03:04:05.00612Z");
     for (format, zone, expected) in [
@@ -53,6 +88,23 @@ fn writes_formats() {
         ("EEE, d MMMM yy hh 'o''clock' a Z", "-08:00", "Thu, 1 January 26 07 o'clock PM -0800"),
     ] {
         assert_eq!(format_instant(format, instant, zone), expected);
+    }
+}
+
+#[test]
+fn writes_every_64_bit_count_of_milliseconds() {
+    for (milliseconds, expected) in [
+        (253_402_300_800_000, "+10000-01-01T00:00:00.000Z"),
+        (i64::MAX, "+292278994-08-17T07:12:55.807Z"),
+        (i64::MIN, "-292275055-05-16T16:47:04.192Z"),
+    ] {
+        let mut text = String::new();
+        DateFormat::default().write_nanoseconds(
+            &mut text,
+            i128::from(milliseconds) * 1_000_000,
+            &TimeZone::UTC,
+        );
+        assert_eq!(text, expected);
     }
 }
 

@@ -9,15 +9,21 @@ use crate::zone::{CYCLE_NANOSECONDS, CYCLE_YEARS, clamp_instant, needs_earlier_c
 struct LocalDate<'a> {
     time: DateTime,
     /// Added to the year of `time`.
-    year_shift: i16,
+    year_shift: i32,
     offset: Offset,
     zone: &'a TimeZone,
 }
 
 pub(crate) fn write_date(output: &mut String, items: &[Item], nanoseconds: i128, zone: &TimeZone) {
-    let (shift, year_shift) =
-        if needs_earlier_cycle(nanoseconds) { (CYCLE_NANOSECONDS, CYCLE_YEARS) } else { (0, 0) };
-    let instant = clamp_instant(nanoseconds - shift);
+    // A sum of dates may be any number of 64-bit milliseconds.
+    let cycle_count = match needs_earlier_cycle(nanoseconds.abs()) {
+        true => nanoseconds / CYCLE_NANOSECONDS - 18 * nanoseconds.signum(),
+        false => 0,
+    };
+    let (instant, year_shift) = (
+        clamp_instant(nanoseconds - cycle_count * CYCLE_NANOSECONDS),
+        cycle_count as i32 * i32::from(CYCLE_YEARS),
+    );
     let offset = zone.to_offset(instant);
     LocalDate { time: offset.to_datetime(instant), year_shift, offset, zone }.write_items(output, items);
 }
@@ -26,8 +32,8 @@ impl LocalDate<'_> {
     fn get_component(&self, component: Component) -> i32 {
         let time = self.time;
         match component {
-            Component::Year => (time.year() + self.year_shift).into(),
-            Component::WeekYear => (time.iso_week_date().year() + self.year_shift).into(),
+            Component::Year => i32::from(time.year()) + self.year_shift,
+            Component::WeekYear => i32::from(time.iso_week_date().year()) + self.year_shift,
             Component::Month => time.month().into(),
             Component::Week => time.iso_week_date().week().into(),
             Component::Day => time.day().into(),

@@ -21,6 +21,57 @@ pub const ZONE_OFFSETS: [(&str, i8); 14] = [
     ("PDT", -7),
 ];
 
+/// Further abbreviations of one offset, in minutes. Unlike [`ZONE_OFFSETS`], they are read only where a format expects a
+/// zone. `AST`, `CST` and `IST` each name several offsets.
+const RARE_ZONE_OFFSETS: [(&str, i32); 33] = [
+    ("ACDT", 630),
+    ("ACST", 570),
+    ("ADT", -180),
+    ("AEDT", 660),
+    ("AEST", 600),
+    ("AKDT", -480),
+    ("AKST", -540),
+    ("ART", -180),
+    ("AWST", 480),
+    ("BRT", -180),
+    ("BST", 60),
+    ("CAT", 120),
+    ("CDT", -300),
+    ("EAT", 180),
+    ("HKT", 480),
+    ("ICT", 420),
+    ("IDT", 180),
+    ("KST", 540),
+    ("MEST", 120),
+    ("MYT", 480),
+    ("NDT", -150),
+    ("NST", -210),
+    ("NZDT", 780),
+    ("NZST", 720),
+    ("PHT", 480),
+    ("PKT", 300),
+    ("SAST", 120),
+    ("SGT", 480),
+    ("TRT", 180),
+    ("WAT", 60),
+    ("WEST", 60),
+    ("WIB", 420),
+    ("WITA", 480),
+];
+
+/// The names of the zone database that have daylight saving time, and also abbreviate its standard time.
+pub(crate) const STANDARD_TIME_ZONES: [&str; 4] = ["CET", "EET", "MET", "WET"];
+
+/// As [`parse_time_zone`], and also reads abbreviations.
+pub(crate) fn parse_zone_name(name: &str) -> Option<TimeZone> {
+    // Moscow's standard time was UTC+4 from 2011 to 2014.
+    parse_time_zone(if name == "MSK" { "Europe/Moscow" } else { name }).ok().or_else(|| {
+        let common_offsets = ZONE_OFFSETS.into_iter().map(|(name, hours)| (name, 60 * i32::from(hours)));
+        let (_, minutes) = common_offsets.chain(RARE_ZONE_OFFSETS).find(|zone| zone.0 == name)?;
+        Offset::from_seconds(60 * minutes).ok().map(TimeZone::fixed)
+    })
+}
+
 /// Parses an IANA name, `Z`, or an offset such as `+01:00`, `-0530` or `UTC+8`.
 pub fn parse_time_zone(name: &str) -> Result<TimeZone> {
     let unprefixed = ["UTC", "GMT", "UT"].iter().find_map(|prefix| name.strip_prefix(prefix));

@@ -49,6 +49,11 @@ async fn passes_the_input_cases_of_grafana() {
     run_input_cases("../checks/input-cases-4.json").await;
 }
 
+#[tokio::test]
+async fn passes_the_input_cases_of_date_formats() {
+    run_input_cases("../checks/input-cases-5.json").await;
+}
+
 async fn run_input_cases(file_name: &str) {
     let Some(path) = find_shared_path(file_name) else { return };
     let (_cluster, client) = start_cluster(&[]).await;
