@@ -146,7 +146,7 @@ impl MemoryBudget {
         match request_bytes > max_share {
             true => format_error!(
                 LimitExceeded,
-                "the request needs at least {needed_mib} MiB, and the node's memory budget allows one tenant {} MiB; \
+                "the request needs at least {needed_mib} MiB, and {SHARE_LIMIT_TEXT} {} MiB; \
                  ask for fewer documents, fields or buckets",
                 max_share >> 20
             ),
@@ -158,6 +158,15 @@ impl MemoryBudget {
                 share >> 20
             ),
         }
+    }
+}
+
+const SHARE_LIMIT_TEXT: &str = "the node's memory budget allows one tenant";
+
+impl Error {
+    /// Whether the memory budget of this or another node refused a request that would not fit on an idle node.
+    pub fn exceeds_memory_share(&self) -> bool {
+        self.kind == crate::ErrorKind::LimitExceeded && self.message.contains(SHARE_LIMIT_TEXT)
     }
 }
 

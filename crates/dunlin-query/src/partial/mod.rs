@@ -112,10 +112,11 @@ pub(crate) fn create_memory_error() -> Error {
     )
 }
 
-/// Whether `error` is [`create_memory_error`], possibly with a context.
+/// Whether `error` is [`create_memory_error`], possibly with a context, or the refusal of a smaller memory budget.
 pub(crate) fn is_memory_error(error: &Error) -> bool {
     let expected = create_memory_error();
-    error.kind == expected.kind && error.to_string().contains(&expected.to_string())
+    error.exceeds_memory_share()
+        || error.kind == expected.kind && error.to_string().contains(&expected.to_string())
 }
 
 impl PartialResult {

@@ -64,6 +64,21 @@ fn summarize_buckets(result: &SearchResult) -> (Vec<BucketSummary>, u64) {
 }
 
 #[test]
+fn refusal_of_the_memory_budget_partitions_the_keys() {
+    let segments = build_segments((0..100).map(|number| json!({"key": number % 30})));
+    let request = create_request(TermsAggregation::new(create_source("key")), None);
+    let refusal = dunlin_core::MemoryBudget::new(1 << 20).create_reservation(0).grow_by(2 << 20).unwrap_err();
+    let mut passes = TermsPasses::new(&request);
+    assert!(passes.record_outcome(Err(refusal.add_context("searcher 1"))).unwrap().is_none());
+    let result = (0..5)
+        .find_map(|_| passes.record_outcome(run_pass(&passes.create_next_request(), &segments)).unwrap());
+    assert_eq!(
+        summarize_buckets(&result.unwrap()),
+        summarize_buckets(&run_pass(&request, &segments).unwrap())
+    );
+}
+
+#[test]
 fn children_are_collected_only_for_selected_keys() {
     type KeyGenerator = fn(i64) -> Value;
     // Dense and sparse integers, integers that are stored with a step, a sorted dictionary, and text.
