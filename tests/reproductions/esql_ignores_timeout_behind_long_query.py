@@ -3,7 +3,7 @@
 The searcher has one core. The control runs the long query's stages inside its search, by leaving out `LIMIT`.
 """
 
-# Expected failure: depends on timing
+# Cores: exclusive
 
 import random
 import threading

@@ -126,6 +126,7 @@ impl Node {
                 );
                 let search =
                     SearchClient::new(environment, membership.clone(), catalog.clone(), config.searcher);
+                search.register_tasks_handler(&server);
                 (RoleService::Indexer(indexer), Some(search))
             }
             Role::Searcher => {

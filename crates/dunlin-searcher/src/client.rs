@@ -37,7 +37,8 @@ use crate::pinned::PointInTimeId;
 use crate::point_in_time::{rank_holders, validate_keep_alive};
 use crate::routing::compute_time_range;
 use crate::routing::{can_search_by_shard, compute_set_unit, hash_search_shape, select_root_unit};
-use crate::tasks::{TaskDescription, TasksRequest, send_tasks_request};
+use crate::task_listing::{JobDescription, TaskDescription, TasksRequest};
+use crate::tasks::send_tasks_request;
 use crate::topology::{Ranking, ReplicaPreference};
 use crate::{
     IndexExpression, PointInTime, SearchCall, SearchIndex, SearchOptions, SearchResponse, SearchTarget,
@@ -678,13 +679,39 @@ impl SearchClient {
         }
     }
 
-    /// Lists or cancels the running searches of the searcher `node`, or of every searcher.
+    /// Lists or cancels the tasks of `node`, or of every searcher and indexer.
     pub async fn send_tasks_request(
         &self,
         node: Option<NodeId>,
         request: &TasksRequest,
     ) -> Vec<(NodeId, Result<Vec<TaskDescription>>)> {
         send_tasks_request(&self.peers, node, request).await
+    }
+
+    /// Runs `job` as a task of this node.
+    pub fn run_job_task<T>(
+        &self,
+        describe_job: impl FnOnce() -> JobDescription,
+        job: impl Future<Output = Result<T>>,
+    ) -> impl Future<Output = Result<T>> {
+        self.peers.job_tasks.run_job(&self.peers.environment, describe_job, job)
+    }
+
+    /// For an indexer. A searcher lists its jobs with its searches.
+    pub fn register_tasks_handler(&self, server: &dunlin_cluster::RpcServer) {
+        let peers = Arc::downgrade(&self.peers);
+        server.register_handler(move |request: TasksRequest| {
+            let tasks = peers.upgrade().map(|peers| {
+                peers.job_tasks.serve_tasks_request(&request, peers.environment.get_monotonic_time())
+            });
+            let body = Ok(tasks.unwrap_or_default());
+            std::future::ready(Ok(crate::peers::Reply {
+                queue_delay_micros: 0,
+                service_micros: 0,
+                store_saturation: Default::default(),
+                body,
+            }))
+        });
     }
 
     /// Returns whether the point in time was open.

@@ -28,7 +28,7 @@ use crate::reading::SegmentReads;
 use crate::replicas::LocalReplicas;
 use crate::root::by_partition::PartitionSearchRequest;
 use crate::running::SearchTasks;
-use crate::tasks::TasksRequest;
+use crate::task_listing::TasksRequest;
 use crate::warming::{HomeSegmentsRequest, WarmRequest};
 use crate::{SearchClient, SearcherConfig, SearcherStatus};
 

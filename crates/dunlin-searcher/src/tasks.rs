@@ -13,7 +13,6 @@ use dunlin_scheduler::{FIXED_COST, TimeoutLimit};
 use dunlin_views::Resolved;
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, BoxFuture, join_all};
-use serde::{Deserialize, Serialize};
 
 use crate::messages::{RootRequest, RootResponse, RootTarget};
 use crate::node::SearcherNode;
@@ -21,6 +20,7 @@ use crate::peers::Peers;
 use crate::peers::Reply;
 use crate::routing::{compute_routing_key, compute_search_id, compute_time_range};
 use crate::running::SearchTask;
+use crate::task_listing::{MAX_LISTED_TASK_COUNT, TaskDescription, TasksRequest, generate_task_number};
 use crate::units::compute_shard_unit;
 
 /// A root's passes over this many indexes and their segments would block an I/O thread for tens of milliseconds.
@@ -28,35 +28,12 @@ const MIN_HEAVY_INDEX_COUNT: usize = 8_192;
 /// The least of a [`TimeoutLimit`] is this, or the number of cores.
 const MIN_LIMITED_SEARCH_COUNT: usize = 2;
 const MAX_LISTED_INDEX_COUNT: usize = 10;
-/// A node lists its oldest tasks.
-const MAX_LISTED_TASK_COUNT: usize = 100;
-/// Task numbers are random, so that they reveal nothing about other tenants, and exact in JavaScript.
-const TASK_NUMBER_BITS: u32 = 53;
 /// A search normally ends itself at its deadline, with an error that names what it waited for. A heavy one cannot while
 /// it waits for a thread.
 const TIMEOUT_GRACE_PERIOD: Duration = Duration::from_millis(50);
 
-/// Selects tasks of one searcher.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct TasksRequest {
-    /// `None` selects those of every tenant.
-    pub tenant: Option<String>,
-    pub number: Option<u64>,
-    pub cancels_tasks: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TaskDescription {
-    pub number: u64,
-    pub tenant: Option<String>,
-    pub opaque_id: Option<String>,
-    /// The first of `index_count`.
-    pub index_names: Vec<String>,
-    pub index_count: usize,
-    pub query: String,
-    pub age: Duration,
-    pub cpu_time: Duration,
-}
+/// An indexer gets no probes, which would show that it is unresponsive.
+const INDEXER_TASKS_TIMEOUT: Duration = Duration::from_secs(2);
 
 declare_rpc!(340, TasksRequest => Reply<Vec<TaskDescription>>, policy = Retained);
 
@@ -92,7 +69,7 @@ impl Drop for TaskRegistration<'_> {
     }
 }
 
-/// Sends `request` to the searcher `node`, or to every searcher.
+/// Sends `request` to `node`, or to every searcher and indexer.
 pub(crate) async fn send_tasks_request(
     peers: &Arc<Peers>,
     node: Option<NodeId>,
@@ -100,15 +77,20 @@ pub(crate) async fn send_tasks_request(
 ) -> Vec<(NodeId, Result<Vec<TaskDescription>>)> {
     let state = peers.membership.get_state();
     let mut calls = Vec::new();
-    for member in
-        state.list_members(Role::Searcher).filter(|member| node.is_none_or(|node| node == member.id))
-    {
+    let members = state.list_members(Role::Searcher).chain(state.list_members(Role::Indexer));
+    for member in members.filter(|member| node.is_none_or(|node| node == member.id)) {
         calls.push(async move {
-            let tasks = peers.call_unless_unresponsive(member, request).await;
-            (
-                member.id,
-                tasks.ok_or_else(|| format_error!(Unavailable, "searcher {} does not answer", member.id)),
-            )
+            let tasks = if member.role == Role::Searcher {
+                peers.call_unless_unresponsive(member, request).await
+            } else {
+                let call = peers.membership.get_rpc_client().call(
+                    &member.rpc_address,
+                    request,
+                    INDEXER_TASKS_TIMEOUT,
+                );
+                call.await.and_then(|reply| reply.body).ok()
+            };
+            (member.id, tasks.ok_or_else(|| format_error!(Unavailable, "node {} does not answer", member.id)))
         });
     }
     join_all(calls).await
@@ -173,7 +155,7 @@ impl SearcherNode {
             opaque_id: options.opaque_id.clone(),
             indexes,
             request: call.request.clone(),
-            number: self.environment.generate_random_u64() >> (u64::BITS - TASK_NUMBER_BITS),
+            number: generate_task_number(&self.environment),
             abort_handle,
         });
         // An async search may run for minutes.
@@ -253,10 +235,7 @@ impl SearcherNode {
     }
 
     pub(crate) fn serve_tasks_request(&self, request: &TasksRequest) -> Vec<TaskDescription> {
-        let is_selected = |task: &&Arc<SearchTask>| {
-            (request.tenant.is_none() || request.tenant == task.tenant)
-                && request.number.is_none_or(|number| number == task.number)
-        };
+        let is_selected = |task: &&Arc<SearchTask>| request.selects_task(&task.tenant, task.number);
         let mut tasks: Vec<_> = self.tasks.lock().values().filter(is_selected).cloned().collect();
         tasks.sort_unstable_by_key(|task| task.ticket.arrival_time);
         if request.cancels_tasks {
@@ -277,6 +256,7 @@ impl SearcherNode {
             age: self.environment.get_monotonic_time() - task.ticket.arrival_time,
             cpu_time: task.ticket.get_total_cpu_time() + task.ticket.get_held_slot_time(),
         };
-        tasks.iter().take(MAX_LISTED_TASK_COUNT).map(describe_task).collect()
+        let jobs = self.peers.job_tasks.serve_tasks_request(request, self.environment.get_monotonic_time());
+        tasks.iter().take(MAX_LISTED_TASK_COUNT).map(describe_task).chain(jobs).collect()
     }
 }

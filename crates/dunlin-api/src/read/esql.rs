@@ -4,7 +4,7 @@
 //! Invariant: a result is used only if the schemas of its own snapshot give the same plan, and an error of planning is
 //! returned only for schemas that this request has read.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dunlin_core::codec::measure_message;
@@ -15,7 +15,7 @@ use dunlin_core::{
 use dunlin_esql::{EsqlRequest, Format, Misfits, QueryPlan, QuerySchemas};
 use dunlin_query::{HitContent, Query, SearchRequest, SearchResponse, TrackTotalHits};
 use dunlin_schema::IndexSchema;
-use dunlin_searcher::{SearchCall, SearchOptions, SearchTarget};
+use dunlin_searcher::{JobDescription, SearchCall, SearchOptions, SearchTarget};
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -28,6 +28,8 @@ const SCHEMA_CACHE_BYTES: u64 = 16 << 20;
 const BYTES_PER_FIELD: usize = 128;
 /// A query fails if new fields change its plan this many times in a row.
 const MAX_PLAN_COUNT: usize = 8;
+/// A task shows this much of the request's body.
+const MAX_DESCRIPTION_BYTES: usize = 1_024;
 /// Besides these, every byte beyond ASCII is percent-encoded in a `Warning` header.
 const ESCAPED_WARNING_BYTES: &AsciiSet = &CONTROLS.add(b'"').add(b'\\').add(b'%');
 
@@ -106,15 +108,38 @@ impl QueryRun<'_> {
             environment.get_monotonic_time() + remaining_time,
         ));
         let (environment, key_id) = (environment.clone(), self.request.principal.key_id.clone());
+        let start_time = Arc::new(OnceLock::new());
+        let describe_job = {
+            let (request, start_time) = (self.request, start_time.clone());
+            move || {
+                let SearchOptions { tenant, opaque_id, .. } = request.create_search_options();
+                let body = &request.body[..request.body.len().min(MAX_DESCRIPTION_BYTES)];
+                JobDescription {
+                    tenant,
+                    opaque_id,
+                    index_expression: self
+                        .query
+                        .get_index_expression()
+                        .map(|expression| format!("{expression:.255}")),
+                    query: String::from_utf8_lossy(body).into_owned(),
+                    age: request.start_time.elapsed(),
+                    start_time,
+                }
+            }
+        };
         let run_metered_job = move || {
-            let start_time = environment.get_monotonic_time();
+            let start_time = *start_time.get_or_init(|| environment.get_monotonic_time());
             let result = limits.run_step(StepOptions::default(), job);
             let search_cpu_nanos = (environment.get_monotonic_time() - start_time).as_nanos();
             let counters = UsageCounters { search_cpu_nanos, ..UsageCounters::default() };
             environment.record_usage(|usage| usage.add_to_key(key_id.as_deref(), counters));
             result
         };
-        self.request.run_sized_job(byte_count, run_metered_job).await
+        // A job checks the deadline only once it has a thread.
+        let job = self.request.run_sized_job(byte_count, run_metered_job);
+        let job = self.request.api.get_clients()?.search.run_job_task(describe_job, job);
+        let result = self.request.api.environment.run_with_timeout(remaining_time, job).await;
+        result.unwrap_or_else(|| Err(format_error!(TimedOut, "the request exceeded its timeout")))
     }
 
     async fn create_plan(&self, schemas: &Schemas) -> Result<Arc<QueryPlan>> {
