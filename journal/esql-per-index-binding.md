@@ -25,10 +25,10 @@ a clause that meant something else than the column (`bugs/esql-pushdown-changes-
 | Its candidates in an inferred date | Every value | 80 ms instead of 5 for a range of 1 M lines |
 | | Skip columns that the footer or their order shows to have only dates | 6.7 ms instead of 6.3 |
 | A fraction in a `long` whose stored kinds lack it | Run the query again with a `double` | Built, in 2c37b1c2, and removed: a tester showed that the type, and so `status / 100`, then depended on the selected rows (`esql_type_depends_on_selected_rows`). |
-| | Count it as a misfit | Chosen |
+| | Count it as a misfit | Replaced: the column keeps it. |
 | Ties | Append the time and `_doc` as keys | 13.6 ms instead of 5.9 |
 | | A flag for the direction of ties | 8.7 ms instead of 10.7 |
-| `@timestamp` as `date` beside `date_nanos` | Each index's own precision | Not built: the search's order would then differ from the column's within a millisecond, so `SORT @timestamp` would scan every row. It widens, as a number does. |
+| `@timestamp` as `date` beside `date_nanos` | Each index's own precision | Chosen later, with a sort key that does the same (`bugs/esql-column-type-changes-values.md`). |
 | Types without a common one, such as `long` and `text` | Choose one, and treat the rest as misfits | Not built: the choice would depend on the set of indexes. As in Elasticsearch the column needs a conversion; the error names an index of each type, and a null column has a `Warning`. |
 
 ## Cost

@@ -9,3 +9,5 @@
 - **Undone**, since that would affect every new searcher until all older segments expire, which is worse than the bug. Trusting the older filters would make results depend on merges.
 - **Test.** `tests/reproductions/names_and_long_words_differ.py` asserts the documented behaviour.
 - **Related.** Splitting a Hebrew word at its second quote (`documented_names_differ.py`) would also yield tokens that older filters lack. It was not built.
+- **Why it stays.** A stored template keeps the boundaries with which it was built, and a phrase is matched on those. Two tokenizers at once would make an answer depend on whether a merge has rebuilt the line.
+  `word_boundaries_differ_from_opensearch` is expected to fail.

@@ -8,3 +8,4 @@
 - **Tests.** `tests/reproductions/names_and_long_words_differ.py` asserts the documented behaviour. `keeps_keyword_subfield_of_declared_fields` and `web_filter_spans_keyword_and_text.py` cover what depends on the name.
 - **Related.** `documented_names_differ.py`: a declared text field keeps its `.keyword`, and `-ALIAS` excludes the alias's indexes. Release 0.3.0 documented both, and one request cannot give that answer and OpenSearch's. Elasticsearch also keeps the `.keyword` of a text field that is declared after its first value, which a stored mapping does not record.
   `-ALIAS` is one branch of `resolve_expression`, but without it `_delete_by_query` on `logs-*,-keep` would delete the lines behind the alias `keep`, which `crates/dunlin/tests/api/security.rs` forbids. It was not changed.
+- **Why it stays.** Both readings are documented uses of a release, which must keep working, and the same request cannot have two answers. `excluded_alias_and_keyword_differ_from_opensearch` is expected to fail.

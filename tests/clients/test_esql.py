@@ -145,10 +145,25 @@ def test_kql(client: Elasticsearch, text: str, expected_ids: str) -> None:
         ('REPLACE("ab", "(a)(b)", "$2$1")', "ba"),
         ('MV_CONCAT(MV_SLICE(MV_DEDUPE(SPLIT("a,b,a,c", ",")), -2, -1), "+")', "b+c"),
         ('LOCATE(URL_DECODE("%C3%A9+b"), "b")', 3),
+        ('URL_DECODE(["a%20b", "100%", "%zz", "c"])', ["a b", "c"]),
+        ("TO_DATE_NANOS(1500000.0)", "1970-01-01T00:00:00.0015Z"),
+        ("MV_SUM([9223372036854775807, 1, -2])", 9223372036854775806),
+        ("ROUND(4503599627370497.0, 3)", 4503599627370497.0),
+        ("2 IN ([1, 2], 3)", True),
+        ('CIDR_MATCH("2.0.0.1", ["1.0.0.0/8", "2.0.0.0/8"])', True),
+        ('DATE_EXTRACT("day_of_month", "9999-12-31T23:59:59"::date - 1 month)', 30),
+        ('DATE_DIFF("year", "2026-01-01", "9999-12-31T23:59:59")', 7973),
+        ('"2262-04-11T00:00:00Z"::date_nanos::long', 9223286400000000000),
+        ('LOCATE("hello", "l", -2)', 4),
     ],
 )
 def test_functions(client: Elasticsearch, expression: str, expected: object) -> None:
     assert client.esql.query(query=f"ROW result = {expression}")["values"] == [[expected]]
+
+
+def test_unquoted_index_of_an_escaped_tenant(client: Elasticsearch) -> None:
+    client.index(index="escaped-=41cme-api", document={"message": "started"}, refresh="wait_for")
+    assert client.esql.query(query="FROM escaped-=41cme-* | STATS COUNT(*)")["values"] == [[1]]
 
 
 def test_text_formats(client: Elasticsearch) -> None:
@@ -175,6 +190,8 @@ def test_plan_follows_new_fields_and_types(client: Elasticsearch) -> None:
 @pytest.mark.parametrize(
     ("commands", "message"),
     [
+        ('WHERE CIDR_MATCH(client.ip::ip, "10.0.0.0/33")', "10.0.0.0/33. is not a CIDR block"),
+        ("EVAL address = LENGTH(message)::ip", "cannot convert type .integer. to type .ip."),
         ("ENRICH hosts", "line 2:3: expected a supported command"),
         ("WHERE absent > 1", "line 2:9: Unknown column"),
         ("WHERE status = 1", "line 2:16: expected .==."),

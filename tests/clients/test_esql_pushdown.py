@@ -65,12 +65,17 @@ def generate_stage(generator: random.Random) -> str:
 
 
 def fetch_rows(client: Elasticsearch, query: str) -> list[list[Any]] | None:
-    """Returns `None` for a 400. Floats keep 9 digits, since a sum depends on the order of its terms."""
+    """Returns `None` for a 400. Doubles keep 9 digits, since a sum depends on the order of its terms."""
     try:
-        rows = client.esql.query(query=f"{query} | LIMIT 1000")["values"]
+        response = client.esql.query(query=f"{query} | LIMIT 1000")
     except BadRequestError:
         return None
-    return [[float(f"{value:.9g}") if isinstance(value, float) else value for value in row] for row in rows]
+
+    def round_double(value: Any, column: dict[str, str]) -> Any:
+        is_double = isinstance(value, float) or isinstance(value, int) and column["type"] == "double"
+        return float(f"{value:.9g}") if is_double else value
+
+    return [list(map(round_double, row, response["columns"])) for row in response["values"]]
 
 
 def test_stages_agree_before_and_after_a_limit(cluster: DevCluster) -> None:

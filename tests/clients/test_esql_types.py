@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import sys
 import urllib.parse
 import urllib.request
 from typing import Any
@@ -68,6 +69,7 @@ INDEXES: dict[str, tuple[dict[str, Any], list[dict[str, Any]]]] = {
         ],
     ),
     "rounded": ({}, [{"key": key} for key in [0.5, 2**53 + 1, 2**53]]),
+    "doubles": ({"properties": {"key": {"type": "double"}}}, [{"key": 2**53 + 1}]),
     "times": (
         {"properties": {"@timestamp": {"type": "date", "format": "strict_date_optional_time||epoch_second"}}},
         [{"@timestamp": f"2026-01-02T03:04:05.{fraction}Z"} for fraction in ["000", "0004", "0009", "001"]],
@@ -90,6 +92,9 @@ def url(cluster: DevCluster) -> str:
         )
     # Only now is the table of `full` certain to have no room for these fields.
     client.index(index="typed-full", document={"id": 10, "unlisted": 7, "status": 0.5}, refresh=True)
+    for size in ["7.5", "1e400"]:
+        path, headers = "/typed-overflow/_doc?refresh=true", {"Content-Type": "application/json"}
+        client.perform_request("POST", path, headers=headers, body=f'{{"size": {size}}}')
     return cluster.url
 
 
@@ -148,9 +153,29 @@ def run_query(url: str, query: str) -> tuple[list[list[Any]], list[str]]:
         ("large", "WHERE trace IN (12345678901234567891, 1) | KEEP id", [[0]]),
         ("large", "STATS deviation = ROUND(STD_DEV(offset), 6)", [[0.816497]]),
         ("large", "SORT tie DESC | LIMIT 2 | KEEP id", [[2], [1]]),
-        ("rounded", "WHERE key == 9007199254740993 | STATS COUNT(*)", [[2]]),
-        ("rounded", "SORT key DESC | LIMIT 1 | KEEP id", [[2]]),
-        ("rounded", "STATS n = COUNT(*) BY key | SORT n DESC | LIMIT 1 | KEEP n", [[2]]),
+        ("rounded", "WHERE key == 9007199254740993 | KEEP id, key", [[1, 2**53 + 1]]),
+        ("rounded", "WHERE key IN (0.5, 9007199254740992) | SORT id | KEEP id", [[0], [2]]),
+        ("rounded", "WHERE key > 9007199254740992 | KEEP id", [[1]]),
+        ("rounded", "SORT key DESC | LIMIT 1 | KEEP id", [[1]]),
+        ("rounded", "STATS n = COUNT(*) BY key | SORT key | KEEP n", [[1], [1], [1]]),
+        ("rounded", "STATS MAX(key), MAX(key::long), COUNT_DISTINCT(key)", [[2**53 + 1, 2**53 + 1, 3]]),
+        ("rounded doubles", "WHERE key == 9007199254740993 | STATS COUNT(*)", [[2]]),
+        ("rounded doubles", "WHERE key IN (1, 9007199254740993) | STATS COUNT(*)", [[2]]),
+        ("api full", "STATS SUM(status), MIN(status), SUM(status * 2)", [[700.5, 0.5, 1401]]),
+        ("api full", "WHERE status < 1 | KEEP status", [[0.5]]),
+        ("overflow", "WHERE size > 5 | SORT size DESC | KEEP size", [[sys.float_info.max], [7.5]]),
+        ("times nanos", 'WHERE @timestamp == "2026-01-02T03:04:05Z" | STATS COUNT(*)', [[3]]),
+        (
+            "times nanos",
+            "SORT @timestamp DESC | LIMIT 3 | KEEP @timestamp",
+            [[f"2026-01-02T03:04:05.{fraction}Z"] for fraction in ["0010001", "001", "0005"]],
+        ),
+        ("times nanos", "SORT @timestamp | LIMIT 3 | KEEP id", [[2], [1], [0]]),
+        (
+            "large",
+            "WHERE id == 0 | EVAL next = ABS(trace + 1), same = trace::long | KEEP next, same",
+            [[12345678901234567892, 12345678901234567891]],
+        ),
     ],
 )
 def test_rows(url: str, indexes: str, commands: str, expected: list[list[Any]], prefix: str) -> None:
@@ -190,9 +215,9 @@ def test_time_comparisons_equal_an_evaluation_of_each_row(url: str, indexes: str
             ["field [failed] has 2 values read as null, because it has no single type"],
         ),
         ("options", "KEEP level, message", ["field [level] is declared with [normalizer: lowercase]"]),
-        ("api full", "STATS SUM(status)", ["field [status] has 1 value "]),
+        ("api full", "STATS SUM(status)", []),
         ("full", "KEEP unlisted", ["field [unlisted] has 1 value "]),
-        ("api full", "LIMIT 1", ["field [status] has 1 value ", "an index has fields that are not listed"]),
+        ("api full", "LIMIT 1", ["an index has fields that are not listed"]),
         ("api full", "DROP id | KEEP level", []),
     ],
 )
@@ -240,7 +265,6 @@ def test_patterns_read_messages_of_any_type(url: str) -> None:
 @pytest.mark.parametrize(
     ("index", "other_index", "commands"),
     [
-        ("times", "nanos", 'WHERE @timestamp == "2026-01-02T03:04:05Z" | STATS COUNT(*)'),
         ("numbers", "flags", "WHERE failed == 1 | STATS COUNT(*)"),
     ],
 )

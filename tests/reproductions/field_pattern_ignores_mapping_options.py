@@ -1,7 +1,7 @@
-"""A query on a field pattern applies the field's mapping options, or gets 400.
+"""A query on all fields applies the field's mapping options, or gets 400.
 
-Trigger: the pattern `val*` selects a field with `analyzer` or `null_value`, or the target of a `copy_to`.
-The control names the field.
+Trigger: the pattern `*` selects a field with `analyzer` or `null_value`, or the target of a `copy_to`.
+The control has the pattern `val*`.
 """
 
 # Expected failure: always
@@ -24,7 +24,7 @@ def list_checks(client: SearchClient, is_control: bool) -> Iterator[tuple[str, A
     }
     for option, (properties, document, text) in cases.items():
         client.create_index(option, [document], properties)
-        query = {"query_string": {"query": text, "fields": ["value" if is_control else "val*"]}}
+        query = {"query_string": {"query": text, "fields": ["val*" if is_control else "*"]}}
         response = client.send_request("POST", f"/{option}/_count", {"query": query})
         yield f"{option} is applied or refused", True, response.status == 400 or response.body["count"] == 1
 

@@ -15,7 +15,6 @@ use dunlin_query::{
 /// A larger `terms` aggregation would be scheduled as a heavy search.
 const MAX_TERM_COUNT: u32 = 2_048;
 const MAX_METRIC_COUNT: usize = 16;
-pub(crate) const MAX_EXACT_INTEGER: f64 = (1_u64 << 53) as f64;
 
 #[derive(PartialEq)]
 pub(crate) struct BucketPlan {
@@ -237,8 +236,17 @@ fn read_metric(
         _ => (statistics.sum, min.abs().max(max.abs()) * statistics.count as f64, operand_type),
     };
     match data_type {
+        // The least or greatest value may be an integer that the statistics have rounded.
+        DataType::Double
+            if matches!(function, AggregateFunction::Min | AggregateFunction::Max)
+                && magnitude >= MAX_EXACT_INTEGER =>
+        {
+            None
+        }
         DataType::Double => number.is_finite().then_some(Value::Float(number)),
         DataType::Date => Some(Value::Date(convert_from_milliseconds(number as i64))),
-        _ => (magnitude < MAX_EXACT_INTEGER).then_some(Value::Integer(number as i64)),
+        _ => {
+            (magnitude < MAX_EXACT_INTEGER && number.fract() == 0.0).then_some(Value::Integer(number as i64))
+        }
     }
 }

@@ -7,12 +7,12 @@ use dunlin_core::{HashMap, HashSet, Result};
 use dunlin_query::table::*;
 use dunlin_query::{
     Aggregation, AggregationKind, AggregationResult, HitContent, SearchRequest, SearchResponse, SortField,
-    SortKey, SortMissing, SortOrder, TrackTotalHits, Value,
+    SortKey, SortMissing, SortOrder, TrackTotalHits,
 };
 use dunlin_schema::{IndexSchema, TIMESTAMP_FIELD};
 
 use crate::binder::{BoundQuery, Column, ROW_METADATA, bind_query, list_descriptions};
-use crate::buckets::{BucketPlan, MAX_EXACT_INTEGER};
+use crate::buckets::BucketPlan;
 use crate::pushdown::intersect_queries;
 use crate::syntax::Position;
 use crate::warnings::{limit_warnings, select_misfits, truncate_name};
@@ -62,8 +62,6 @@ enum Input {
     Rows {
         fields: Vec<InputField>,
         unbounded_position: Option<Position>,
-        /// The sort keys that the search compares as integers, and the query as doubles.
-        rounded_slots: Vec<Slot>,
     },
     Buckets(BucketPlan),
     Table,
@@ -188,12 +186,6 @@ impl Planner<'_> {
         !self.holds_in_any_index(field.slot, |field| !field.is_row_time)
     }
 
-    /// Whether the column `slot` rounds integers that a search tells apart.
-    fn rounds_integers(&self, slot: Slot) -> bool {
-        self.query.fields.get(&slot).is_some_and(|field| field.data_type == DataType::Double)
-            && self.holds_in_any_index(slot, |field| field.has_exact_integers)
-    }
-
     /// Whether a search sorts and groups `slot` by exactly the values of its column.
     fn has_search_keys(&self, slot: Slot) -> bool {
         self.query.fields.get(&slot).is_some_and(|field| field.data_type != DataType::Mixed)
@@ -283,7 +275,7 @@ impl Planner<'_> {
             && let Some(mut plan) =
                 BucketPlan::lower_grouping(&scan, grouping, |field| self.is_row_time(field), &mut request)
         {
-            if grouping.keys.iter().all(|key| self.has_search_keys(key.0) && !self.rounds_integers(key.0)) {
+            if grouping.keys.iter().all(|key| self.has_search_keys(key.0)) {
                 plan.lower_limit(&final_stages, &mut request);
             }
             searches.push(self.create_search(request, Input::Buckets(plan), final_stages.clone()));
@@ -303,8 +295,8 @@ impl Planner<'_> {
         let Scan { fields, stages } = prune_stages(self.query, &self.query.stages, self.slots.clone());
         let hit_content = rows::select_hit_content(&fields, self.schemas)?;
         let unbounded_position = (limit > MAX_ROW_COUNT).then_some(self.query.positions[self.boundary]);
-        let create_search = |request, rounded_slots| {
-            let input = Input::Rows { fields: fields.clone(), unbounded_position, rounded_slots };
+        let create_search = |request| {
+            let input = Input::Rows { fields: fields.clone(), unbounded_position };
             PlannedSearch {
                 hit_content: hit_content.clone(),
                 ..self.create_search(request, input, stages.clone())
@@ -335,16 +327,13 @@ impl Planner<'_> {
                 aggregations,
                 ..self.base_request.clone()
             };
-            let rounded_slots =
-                Vec::from_iter(sort.iter().map(|key| key.slot).filter(|&slot| self.rounds_integers(slot)));
-            let is_certain = rounded_slots.is_empty() && dates.is_empty();
-            searches.push(create_search(request, rounded_slots));
-            if is_certain {
+            searches.push(create_search(request));
+            if dates.is_empty() {
                 return Ok(searches);
             }
         }
         let output = TableOutput::TopRows { sort, limit: limit.min(MAX_ROW_COUNT + 1) };
-        searches.push(create_search(self.create_table_request(scan, output), Vec::new()));
+        searches.push(create_search(self.create_table_request(scan, output)));
         Ok(searches)
     }
 
@@ -354,11 +343,11 @@ impl Planner<'_> {
             let field = self.query.fields.get(&key.slot).filter(|_| self.has_search_keys(key.slot))?;
             let is_row_time = self.is_row_time(field);
             // A search gives all dates the finest precision among them, and clamps a number that overflows its type.
-            let has_other_precision =
-                |own: &ColumnDescription| own.data_type.is_some_and(|own| own != field.data_type);
-            if field.data_type.is_date()
-                && !is_row_time
-                && self.holds_in_any_index(key.slot, has_other_precision)
+            let has_other_precision = field.data_type.is_date()
+                && self.holds_in_any_index(key.slot, |own| {
+                    own.data_type.is_some_and(|own| own != field.data_type)
+                });
+            if has_other_precision && !is_row_time
                 || field.name == "_index"
                 || self.holds_in_any_index(key.slot, |field| field.has_narrow_floats)
             {
@@ -366,7 +355,11 @@ impl Planner<'_> {
             }
             let missing =
                 if key.is_null_first && !is_row_time { SortMissing::First } else { SortMissing::Last };
-            Some(SortField { missing, ..SortField::new(SortKey::Field(field.name.clone()), key.order) })
+            Some(SortField {
+                missing,
+                keeps_field_precision: has_other_precision,
+                ..SortField::new(SortKey::Field(field.name.clone()), key.order)
+            })
         };
         let mut keys = sort.iter().map(translate_key).collect::<Option<Vec<_>>>()?;
         let newest_first = SortField::new(SortKey::Field(TIMESTAMP_FIELD.to_owned()), SortOrder::Descending);
@@ -410,16 +403,12 @@ impl PlannedSearch {
                     "this command gets more than {MAX_ROW_COUNT} rows; filter, aggregate or limit them first"
                 )));
             }
-            (Input::Rows { fields, rounded_slots, .. }, _) => {
+            (Input::Rows { fields, .. }, _) => {
                 let table = rows::read_table(fields, &response, misfits)?;
-                let keys = table.columns.iter().filter(|(slot, _)| rounded_slots.contains(slot));
-                let mut values = keys.flat_map(|(_, cells)| cells).flat_map(Cell::get_values);
-                let is_rounded = values
-                    .any(|value| matches!(value, Value::Float(float) if float.abs() >= MAX_EXACT_INTEGER));
                 let has_misfits = response.result.aggregations.iter().any(
                     |result| matches!(result, AggregationResult::SingleBucket(bucket) if bucket.doc_count > 0),
                 );
-                (!is_rounded && !has_misfits).then_some(table)
+                (!has_misfits).then_some(table)
             }
         };
         table.map(|table| run_stages(table, &self.stages, &self.slots)).transpose()

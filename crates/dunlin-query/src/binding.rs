@@ -96,7 +96,7 @@ struct PathSelection {
     prefixes: BTreeMap<String, bool>,
     /// As the value of the empty prefix, for an index that names its default fields.
     depends_on_default_fields: bool,
-    /// A clause without a token has a pattern. See [`crate::plan::tokenless`].
+    /// A clause without a token, or one under `minimum_should_match`, has a pattern. See [`crate::plan::tokenless`].
     has_tokenless_pattern: bool,
 }
 
@@ -116,9 +116,10 @@ impl PathSelection {
             }
         }
         request.visit_queries(&mut |query| {
+            let has_clause_list = query.has_clause_list();
             query.visit_field_queries(&mut |query| {
                 for query in [query].into_iter().chain(&query.create_text_query()) {
-                    selection.add_query(query, request.is_deletion);
+                    selection.add_query(query, request.is_deletion, has_clause_list);
                 }
             })
         });
@@ -131,12 +132,13 @@ impl PathSelection {
         self.names.extend(paths.filter(|path| *path != TIMESTAMP_FIELD).map(str::to_owned));
     }
 
-    fn add_query(&mut self, query: &FieldQuery, is_deletion: bool) {
+    fn add_query(&mut self, query: &FieldQuery, is_deletion: bool, has_clause_list: bool) {
         let predicate = &query.predicate;
-        let is_tokenless = || predicate.list_literals().any(|literal| !literal.has_tokens());
+        let depends_on_analysis =
+            || has_clause_list || predicate.list_literals().any(|literal| !literal.has_tokens());
         let needs_types = |selects_all| {
             is_deletion
-                || is_tokenless()
+                || depends_on_analysis()
                 || depends_on_types(predicate, &DateTokens::from_predicate(predicate), selects_all)
         };
         for field in &query.fields {
@@ -147,7 +149,7 @@ impl PathSelection {
             let prefix = field.pattern.split('*').next().unwrap_or_default();
             let prefix = prefix.rsplit_once('.').map_or(prefix, |(parent, _)| parent);
             *self.prefixes.entry(prefix.to_owned()).or_default() |= needs_types(field.selects_all_fields());
-            self.has_tokenless_pattern |= is_tokenless();
+            self.has_tokenless_pattern |= depends_on_analysis();
             self.depends_on_default_fields |= field.selects_default_fields() && needs_types(false);
         }
         if *predicate == Predicate::Exists {

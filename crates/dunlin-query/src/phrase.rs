@@ -37,6 +37,10 @@ type TokenLists = Vec<Vec<(i64, Range<usize>)>>;
 /// Elasticsearch's default `position_increment_gap` between the values of an array.
 const POSITION_GAP: i64 = 100;
 
+pub(crate) fn may_span_values(slop: u32, token_count: usize) -> bool {
+    slop > 0 && i64::from(slop) + token_count as i64 > POSITION_GAP
+}
+
 /// The tokens of one row that pass the tests of a phrase.
 pub(crate) struct PhrasePositions {
     lists: TokenLists,
@@ -93,6 +97,15 @@ impl Phrase {
         }
     }
 
+    /// `tokens` is not empty. With `is_prefix`, the last is a prefix.
+    pub fn from_tokens(tokens: &[String], is_prefix: bool, slop: u32) -> Self {
+        let create_test = |(index, token): (usize, &String)| match is_prefix && index + 1 == tokens.len() {
+            true => TokenTest::Pattern(TermMatcher::from_prefix(token)),
+            false => TokenTest::Exact(token.clone()),
+        };
+        Self::new(tokens.iter().enumerate().map(create_test).collect(), slop)
+    }
+
     /// `unsplit_tests` are from [`tokenize_unsplit`].
     pub fn from_fragment(tests: Vec<TokenTest>, unsplit_tests: Vec<TokenTest>) -> Self {
         let unsplit = Self { is_unsplit: true, ..Self::new(unsplit_tests, 0) };
@@ -110,7 +123,7 @@ impl Phrase {
 
     /// Whether an occurrence can have tokens of several values of an array.
     pub fn may_span_values(&self) -> bool {
-        self.slop > 0 && i64::from(self.slop) + self.tests.len() as i64 > POSITION_GAP
+        may_span_values(self.slop, self.tests.len())
     }
 
     pub fn has_occurrence(&self, text: &str) -> bool {

@@ -52,6 +52,7 @@ impl MatchType {
             Self::CrossFields if options.operator == Operator::And => {
                 options.operator = Operator::AndAcrossFields
             }
+            Self::CrossFields => options.operator = Operator::OrAcrossFields,
             Self::BoolPrefix => (options.is_prefix, options.requires_prefix_at_end) = (true, true),
             _ => {}
         }

@@ -7,7 +7,6 @@ use dunlin_core::{Error, ErrorKind, Result, format_error};
 use dunlin_query::{
     CaseMode, Clause, EXISTS_FIELD, FieldPattern, FieldQuery, FragmentScope, Fuzziness, Literal,
     MatchOptions, MinimumShouldMatch, Occurrence, Operator, Predicate, Query, QuerySyntax, RangeBound,
-    selects_one_field,
 };
 
 use super::full_text::MatchType;
@@ -35,6 +34,7 @@ struct SyntaxParser<'a> {
     /// The request has no `lenient`, so a bound on a named date field must be a date.
     checks_date_bounds: bool,
     matches_fragments: bool,
+    has_minimum_should_match: bool,
     analyzes_wildcards: bool,
     allows_leading_wildcard: bool,
     phrase_slop: u32,
@@ -70,6 +70,7 @@ pub(super) fn read_query_string(
     let match_type = MatchType::take_from(object)?;
     let fuzzy_defaults = take_fuzzy_defaults(object, "fuzzy_prefix_length", "fuzzy_transpositions")?;
     let explicit_leniency = object.take_value("lenient", Node::read_boolean)?;
+    let minimum_should_match = object.take_value("minimum_should_match", read_minimum_should_match)?;
     let mut syntax_parser = SyntaxParser {
         parser,
         tokens: tokens.as_deref().unwrap_or_default(),
@@ -81,6 +82,7 @@ pub(super) fn read_query_string(
         default_fields,
         has_default_field: default_field.is_some(),
         matches_fragments,
+        has_minimum_should_match: minimum_should_match.is_some(),
         analyzes_wildcards: object.take_flag("analyze_wildcard")?,
         allows_leading_wildcard: object
             .take_value("allow_leading_wildcard", Node::read_boolean)?
@@ -89,7 +91,6 @@ pub(super) fn read_query_string(
         fuzziness: take_fuzziness(object, fuzzy_defaults)?.unwrap_or(fuzzy_defaults),
         dates: parser.dates.clone().take_time_zone(object)?.take_now(object)?,
     };
-    let minimum_should_match = object.take_value("minimum_should_match", read_minimum_should_match)?;
     let result = match &tokens {
         Ok(tokens) if tokens.is_empty() => return Ok(Query::MatchNone),
         Ok(_) => syntax_parser.read_root(minimum_should_match.clone(), depth),
@@ -108,9 +109,7 @@ pub(super) fn read_query_string(
 
 impl<'a> SyntaxParser<'a> {
     fn read_root(&mut self, minimum_should_match: Option<MinimumShouldMatch>, depth: usize) -> Result<Query> {
-        // In a single field, each term is a clause of its own for `minimum_should_match`.
-        let splits_terms = minimum_should_match.is_some() && selects_one_field(&self.default_fields);
-        let mut query = self.read_clauses(None, splits_terms, depth)?;
+        let mut query = self.read_clauses(None, depth)?;
         if !self.tokens.is_empty() {
             return Err(self.create_syntax_error("a term or an operator"));
         }
@@ -142,7 +141,7 @@ impl<'a> SyntaxParser<'a> {
     }
 
     /// Reads up to a closing parenthesis or the end.
-    fn read_clauses(&mut self, field: Option<&str>, splits_terms: bool, depth: usize) -> Result<Query> {
+    fn read_clauses(&mut self, field: Option<&str>, depth: usize) -> Result<Query> {
         check_depth(depth)?;
         let mut clauses = Vec::new();
         while clauses.is_empty() || !matches!(self.peek_token(0), None | Some(Token::Close)) {
@@ -156,13 +155,21 @@ impl<'a> SyntaxParser<'a> {
             let modifier = self.take_token(&[Token::Plus, Token::Not]).map(|token| {
                 if token == Token::Plus { Occurrence::Required } else { Occurrence::Prohibited }
             });
-            let may_join_terms =
-                !splits_terms && !self.matches_fragments && conjunction.is_none() && modifier.is_none();
-            let query = match may_join_terms.then(|| self.take_adjacent_terms(field.is_some())).flatten() {
-                Some(text) => self.build_field_query(field, self.build_match(&text))?,
+            let may_join_terms = !self.matches_fragments && conjunction.is_none() && modifier.is_none();
+            let text = may_join_terms.then(|| self.take_adjacent_terms(field.is_some())).flatten();
+            let has_adjacent_terms = text.is_some() && self.has_minimum_should_match;
+            let query = match text {
+                Some(text) => {
+                    if has_adjacent_terms {
+                        let field_count = field.map_or(self.default_fields.len(), |_| 1);
+                        let extra_count = Literal::from_text(&text).count_tokens().saturating_sub(1);
+                        self.parser.count_clauses(extra_count * field_count)?;
+                    }
+                    self.build_field_query(field, self.build_match(&text))?
+                }
                 None => self.read_clause(field, depth)?,
             };
-            clauses.push(Clause { conjunction, modifier, query });
+            clauses.push(Clause { conjunction, modifier, has_adjacent_terms, query });
         }
         Ok(Query::from_clauses(clauses, QuerySyntax::Classic, self.default_operator))
     }
@@ -249,7 +256,7 @@ impl<'a> SyntaxParser<'a> {
         };
         self.skip_tokens(1);
         let group = if token == Token::Open {
-            let group = self.read_clauses(field, false, depth + 1)?;
+            let group = self.read_clauses(field, depth + 1)?;
             self.take_token(&[Token::Close]).ok_or_else(|| self.create_syntax_error("[)]"))?;
             Some(group)
         } else {

@@ -136,6 +136,7 @@ impl SimpleParser<'_> {
                 clauses.push(Clause {
                     conjunction,
                     modifier: is_negated.then_some(Occurrence::Prohibited),
+                    has_adjacent_terms: false,
                     query,
                 });
                 height = height.max(operand_height + usize::from(is_negated));

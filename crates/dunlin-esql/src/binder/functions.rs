@@ -1,12 +1,16 @@
 //! The names and signatures of the scalar, grouping and full-text functions.
 
+use std::borrow::Cow;
+use std::net::Ipv4Addr;
 use std::ops::RangeInclusive;
 
 use dunlin_core::{Result, convert_to_milliseconds, find_millisecond_start};
 use dunlin_date::{CalendarUnit, DateFormat, Interval, Rounding, TimeZone};
 use dunlin_json::Json;
 use dunlin_query::table::DataType::{self, *};
-use dunlin_query::table::{Cell, DatePart, Expression, Function, MathFunction, PatternSyntax, format_value};
+use dunlin_query::table::{
+    Cell, DatePart, Expression, Function, MathFunction, PatternSyntax, format_value, is_in_block,
+};
 use dunlin_query::{BinaryOperator, SortOrder, Value};
 
 use super::Binder;
@@ -188,6 +192,17 @@ impl Binder<'_> {
             if operand_type.is_string() && target.is_string() {
                 return Ok((operand, target));
             }
+            let has_address = (operand_type == Ip) != (target == Ip);
+            let is_general = |data_type: DataType| data_type.is_string() || matches!(data_type, Null | Mixed);
+            if has_address && !is_general(operand_type) && !is_general(target)
+                || (operand_type, target) == (Boolean, DateNanos)
+            {
+                return Err(position.create_error(format_args!(
+                    "cannot convert type [{}] to type [{}]",
+                    operand_type.get_name(),
+                    target.get_name()
+                )));
+            }
             return Ok((create_call(Function::Convert(target), vec![operand])?, target));
         }
         let (function, expressions, result_type) = match name {
@@ -242,11 +257,22 @@ impl Binder<'_> {
                 self.bind_arguments(arguments, &[Keyword])?.0,
                 Keyword,
             ),
-            "CIDR_MATCH" => (
-                check_count(2..=usize::MAX).map(|()| Function::CidrMatch)?,
-                self.bind_arguments(arguments, &[Ip, Keyword])?.0,
-                Boolean,
-            ),
+            "CIDR_MATCH" => {
+                check_count(2..=usize::MAX)?;
+                let expressions = self.bind_arguments(arguments, &[Ip, Keyword])?.0;
+                for (expression, term) in expressions.iter().zip(arguments).skip(1) {
+                    let is_invalid =
+                        |block: &Cow<str>| is_in_block(Ipv4Addr::UNSPECIFIED.into(), block).is_none();
+                    if let Expression::Constant(blocks) = expression
+                        && let Some(block) = blocks.get_values().iter().map(format_value).find(is_invalid)
+                    {
+                        return Err(term
+                            .position
+                            .create_error(format_args!("[{block}] is not a CIDR block")));
+                    }
+                }
+                (Function::CidrMatch, expressions, Boolean)
+            }
             "REPLACE" => {
                 check_count(3..=3)?;
                 let text = self.bind_constant_string(&arguments[1])?;

@@ -126,7 +126,7 @@ impl Binder<'_> {
         }
     }
 
-    /// Converts `terms` to their common type. A comparison needs no widening, since values compare exactly.
+    /// Converts `terms` to their common type. A comparison needs no widening.
     pub(super) fn bind_unified(
         &mut self,
         terms: &[&Term],
@@ -140,17 +140,9 @@ impl Binder<'_> {
         let common_type = types
             .iter()
             .fold(DataType::Null, |common, entry| common.find_common_type(entry.2).unwrap_or(common));
-        // A column of doubles has rounded its large integers, so a constant must be rounded too.
-        let has_doubles =
-            types.iter().any(|&(is_constant, _, data_type)| !is_constant && data_type == DataType::Double);
-        let needs_rounding = |operand: &Expression| {
-            let Expression::Constant(cell) = operand else { return false };
-            let mut numbers = cell.get_values().iter().filter_map(Value::to_f64);
-            has_doubles && numbers.any(|number| number.abs() >= crate::buckets::MAX_EXACT_INTEGER)
-        };
         let cast_operand =
             |(operand, term): (TypedExpression, &&Term)| match operand.1.find_common_type(common_type) {
-                Some(_) if !widens_values && !needs_rounding(&operand.0) => Ok(operand.0),
+                Some(_) if !widens_values => Ok(operand.0),
                 _ => cast_implicitly(operand, common_type, term.position),
             };
         Ok((bound.into_iter().zip(terms).map(cast_operand).collect::<Result<_>>()?, common_type))
@@ -224,7 +216,9 @@ impl Binder<'_> {
         let mut operand = candidates.remove(0);
         candidates.retain(|candidate| {
             let Expression::Constant(cell) = candidate else { return true };
-            cell.get_single_value().map(|value| values.push(value.clone())).is_none()
+            // A parameter may be a list.
+            values.extend_from_slice(cell.get_values());
+            cell.get_values().is_empty()
         });
         values.sort_unstable();
         values.dedup();

@@ -98,7 +98,7 @@ impl Parser<'_> {
             true => self.parse_string()?,
             false => self
                 .take_token(self.measure_prefix(|character| {
-                    !character.is_whitespace() && !",|/\"=()[]`".contains(character)
+                    !character.is_whitespace() && !",|/\"()[]`".contains(character)
                 }))
                 .to_owned(),
         };

@@ -496,6 +496,20 @@ impl<'a> KeyReader<'a> {
     }
 }
 
+/// Splits `entries` at their median until a sort takes a few milliseconds. An interrupted step leaves them unsorted.
+fn sort_interruptibly<T>(entries: &mut [T], compare: &impl Fn(&T, &T) -> std::cmp::Ordering) {
+    const MAX_SORTED_LENGTH: usize = 32_768;
+    if dunlin_core::is_step_interrupted(4 * entries.len()) {
+        return;
+    }
+    if entries.len() <= MAX_SORTED_LENGTH {
+        return entries.sort_unstable_by(compare);
+    }
+    let (lower, _, upper) = entries.select_nth_unstable_by(entries.len() / 2, compare);
+    sort_interruptibly(lower, compare);
+    sort_interruptibly(upper, compare);
+}
+
 /// The position of each of `keys` in ascending order.
 pub(crate) fn rank_keys(keys: &[BucketKey]) -> Vec<u32> {
     let mut ranks: Vec<u32> = (0..keys.len() as u32).collect();
@@ -508,10 +522,39 @@ pub(crate) fn rank_keys(keys: &[BucketKey]) -> Vec<u32> {
             })
         };
         let mut entries: Vec<(u128, u32)> = keys.iter().map(read_prefix).zip(0..).collect();
-        entries.sort_unstable_by(|left, right| {
+        sort_interruptibly(&mut entries, &|left, right| {
             left.0.cmp(&right.0).then_with(|| keys[left.1 as usize].cmp(&keys[right.1 as usize]))
         });
         (0..).zip(entries).for_each(|(rank, entry)| ranks[entry.1 as usize] = rank);
     }
     ranks
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::sync::Arc;
+
+    use dunlin_core::RequestLimits;
+
+    use super::*;
+
+    #[test]
+    fn sort_ends_soon_after_its_cancellation() {
+        let mut entries = Vec::from_iter((0..1_u32 << 19).map(|number| number.wrapping_mul(0x9E37_79B9)));
+        let (limits, comparison_count) = (Arc::new(RequestLimits::create_unlimited()), Cell::new(0));
+        let compare = |left: &u32, right: &u32| {
+            limits.cancel_request();
+            comparison_count.update(|count| count + 1);
+            left.cmp(right)
+        };
+        let sort = || {
+            sort_interruptibly(&mut entries, &compare);
+            Ok(())
+        };
+        assert!(limits.run_step(Default::default(), sort).is_err());
+        assert!(comparison_count.get() < 6 * entries.len());
+        sort_interruptibly(&mut entries, &u32::cmp);
+        assert!(entries.is_sorted());
+    }
 }

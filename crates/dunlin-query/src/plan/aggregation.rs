@@ -306,8 +306,8 @@ impl Compiler<'_> {
                 columns.push(None);
                 continue;
             };
-            let field =
-                self.resolve_values(name, Usage::Sort { has_nanoseconds: key.nanosecond_override })?;
+            let has_nanoseconds = key.nanosecond_override.filter(|_| !key.keeps_field_precision);
+            let field = self.resolve_values(name, Usage::Sort { has_nanoseconds })?;
             is_derived &= key.is_timestamp()
                 && *field.get_conversion()
                     == Conversion::Timestamp { has_nanoseconds: key.uses_nanoseconds() };

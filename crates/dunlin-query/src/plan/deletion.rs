@@ -16,7 +16,7 @@ use super::pattern::split_boost;
 use super::predicate::{
     compile_predicate, list_bounds, list_equal_values, resembles_date, resolve_template_bounds,
 };
-use super::tokenless::resolve_clauses;
+use super::tokenless::{apply_operators, resolve_clauses};
 use crate::conversion::Conversion;
 use crate::epoch::resolve_epoch_units;
 use crate::*;
@@ -35,7 +35,7 @@ fn visit_checked_clauses(
             }
         }
         Query::Clauses(_) => {
-            let query = query.clone().drop_tokenless_clauses(&mut |_| false);
+            let query = query.clone().resolve_clauses(&mut |_| Default::default());
             query.iter().for_each(|query| visit_checked_clauses(query, is_negated, visit))
         }
         Query::ConstantScore(query) | Query::Boost { query, .. } => {
@@ -58,7 +58,7 @@ fn is_range(predicate: &Predicate) -> bool {
 }
 
 /// The names and patterns of `fields`, with the default fields in place of their placeholder.
-fn list_patterns(fields: &[FieldPattern], resolver: &mut FieldResolver) -> Vec<FieldPattern> {
+pub(super) fn list_patterns(fields: &[FieldPattern], resolver: &mut FieldResolver) -> Vec<FieldPattern> {
     let defaults = resolver.get_mapping().get_default_fields();
     defaults.hash(&mut resolver.hasher);
     match (fields, defaults) {
@@ -260,8 +260,8 @@ fn add_keyword_fields(query: &mut Query, resolver: &mut FieldResolver) {
             [must, filter, should, must_not].into_iter().flatten().for_each(add_fields)
         }
         Query::Clauses(_) => {
-            *query = std::mem::take(query).drop_tokenless_clauses(&mut |_| false).unwrap_or(Query::MatchNone);
-            add_fields(query)
+            *query = apply_operators(std::mem::take(query), resolver, false);
+            add_keyword_fields(query, resolver)
         }
         Query::Field(FieldQuery { fields, predicate, .. })
             if list_equal_values(predicate).is_some_and(|values| !values.iter().any(Literal::has_tokens)) =>

@@ -323,6 +323,11 @@ impl Compiler<'_> {
                 continue;
             }
             let Some(field) = schema.find_inferred_field(path) else { continue };
+            if let Some(declaration) =
+                schema.find_declaration(path).filter(|_| matches_wildcard(&fields.pattern, path))
+            {
+                super::pattern::check_pattern_option(&fields.pattern, path, declaration, predicate)?;
+            }
             (path, field).hash(&mut self.resolver.hasher);
             let node = match nodes.get(&field) {
                 Some(node) => node.clone(),

@@ -9,6 +9,7 @@ pub(crate) mod field;
 mod index_names;
 pub(crate) mod inferred;
 mod key_condition;
+mod mixed_phrase;
 pub(crate) mod node;
 pub(crate) mod pattern;
 pub(crate) mod predicate;

@@ -38,6 +38,27 @@ pub(super) fn split_boost(text: &str) -> (&str, f32) {
     text.rsplit_once('^').and_then(|(name, boost)| Some((name, boost.parse().ok()?))).unwrap_or((text, 1.0))
 }
 
+/// Fails if `pattern`, which selects the field `name`, would miss matches for lack of its option, as that name does. A
+/// search of all fields does not, since one field would then fail every search without a field.
+pub(super) fn check_pattern_option(
+    pattern: &str,
+    name: &str,
+    field: &FieldMapping,
+    predicate: &Predicate,
+) -> Result<()> {
+    let changes_matches = |option: &&String| {
+        ["analyzer:", "search_analyzer:", "search_quote_analyzer:", "null_value:", "copy_to"]
+            .iter()
+            .any(|name| option.starts_with(name))
+    };
+    match field.unsupported_option.as_ref().filter(changes_matches) {
+        Some(option) if pattern.contains(|character| character != '*') && *predicate != Predicate::Exists => {
+            Err(create_option_error(name, option))
+        }
+        _ => Ok(()),
+    }
+}
+
 impl Compiler<'_> {
     /// The fields of each pattern of `query`, with its boost.
     pub(super) fn select_boosted_fields(
@@ -103,8 +124,8 @@ impl Compiler<'_> {
             .collect())
     }
 
-    /// The class with which a pattern reads `field`, if it does. One field must not fail the searches of all others, so an
-    /// unsupported option is approximated. A deletion refuses that.
+    /// The class with which a pattern reads `field`, if it does. An unsupported option that [`check_pattern_option`]
+    /// lets pass is approximated. A deletion refuses that.
     pub(super) fn resolve_pattern_class(
         &mut self,
         name: &str,
@@ -209,6 +230,7 @@ impl Compiler<'_> {
                 && mapping.find_excluding_option(name, true).is_none()
                 && let Some(class) = self.resolve_pattern_class(name, field, predicate)?
             {
+                check_pattern_option(pattern, name, field, predicate)?;
                 declared
                     .entry(path.clone())
                     .or_default()

@@ -304,8 +304,10 @@ fn open_phrase_ends(mut tests: Vec<TokenTest>) -> Vec<TokenTest> {
 
 pub(super) fn count_required_tokens(options: &MatchOptions, token_count: usize) -> usize {
     let count = match (options.operator, &options.minimum_should_match) {
-        (Operator::Or, Some(minimum)) if token_count > 1 => minimum.count_required(token_count),
-        (Operator::Or, _) => 1,
+        (Operator::Or | Operator::OrAcrossFields, Some(minimum)) if token_count > 1 => {
+            minimum.count_required(token_count)
+        }
+        (Operator::Or | Operator::OrAcrossFields, _) => 1,
         // As in Lucene, the minimum counts optional tokens, of which there are none.
         (_, Some(minimum)) if token_count > 1 => token_count + minimum.count_required(0),
         _ => token_count,
@@ -478,9 +480,7 @@ fn compile_text(predicate: &Predicate) -> Result<Node> {
             }
         }
         Predicate::Match(options) => {
-            let is_prefix = options.is_prefix
-                && (!options.requires_prefix_at_end
-                    || options.value.find_last_token_end() == Some(options.value.text.len()));
+            let is_prefix = options.ends_with_prefix();
             let tests = create_tests(analyze_text(&options.value.text)?, is_prefix, options.fuzziness)?;
             if tests.is_empty() && options.matches_all_without_tokens {
                 return Ok(Node::All(1.0));

@@ -211,8 +211,12 @@ impl Compiler<'_> {
                 self.compile_selectors(&text_query)?,
             ]));
         }
-        if let Predicate::Match(options @ MatchOptions { operator: Operator::AndAcrossFields, .. }) =
-            &query.predicate
+        if let Predicate::Match(options) = &query.predicate
+            && let Some(operator) = match options.operator {
+                Operator::AndAcrossFields => Some(Operator::And),
+                Operator::OrAcrossFields => Some(Operator::Or),
+                Operator::And | Operator::Or => None,
+            }
         {
             let compile_token = |compiler: &mut Self, token: &String| {
                 let options = MatchOptions::new(Literal::from_text(token), Operator::AndAcrossFields);
@@ -225,24 +229,28 @@ impl Compiler<'_> {
                 })
             };
             let tokens = analyze_text(&options.value.text)?;
-            let all_tokens = match &tokens[..] {
-                [] | [_] => Node::None,
-                _ if super::predicate::count_required_tokens(options, tokens.len()) > tokens.len() => {
-                    Node::None
+            let min_should_count = super::predicate::count_required_tokens(options, tokens.len());
+            let counts_across_fields = (2..=tokens.len()).contains(&min_should_count);
+            let all_tokens = match counts_across_fields {
+                true => {
+                    let should = self.compile_tokens(&query.predicate, &tokens, compile_token)?;
+                    BoolNode { should, min_should_count, ..BoolNode::default() }.simplify()
                 }
-                _ => {
-                    let must = self.compile_tokens(&query.predicate, &tokens, compile_token)?;
-                    BoolNode { must, ..BoolNode::default() }.simplify()
-                }
+                false => Node::None,
             };
             // A field that is not analyzed compares the whole text.
-            let predicate = Predicate::Match(MatchOptions { operator: Operator::And, ..options.clone() });
-            let is_lenient = query.is_lenient || tokens.len() > 1;
+            let predicate = Predicate::Match(MatchOptions { operator, ..options.clone() });
+            let is_lenient = query.is_lenient || min_should_count > 1;
             let whole_text =
                 self.compile_selectors(&FieldQuery { predicate, is_lenient, ..query.clone() })?;
             return Ok(Node::create_union(vec![all_tokens, whole_text]));
         }
-        self.compile_selectors(query)
+        let (node, mut nodes) = (self.compile_selectors(query)?, self.compile_mixed_phrases(query)?);
+        if nodes.is_empty() {
+            return Ok(node);
+        }
+        nodes.insert(0, node);
+        Ok(Node::create_union(nodes))
     }
 
     fn compile_selectors(&mut self, query: &FieldQuery) -> Result<Node> {

@@ -17,11 +17,12 @@ use super::predicate::create_values_node;
 use crate::conversion::Conversion;
 use crate::table::comparison::ValueTest;
 use crate::table::description::{StoredField, resolve_field};
-use crate::table::{ComputedFilter, DataType, InputField, PatternSyntax, format_value};
+use crate::table::{ComputedFilter, DataType, InputField, MAX_EXACT_INTEGER, PatternSyntax, format_value};
 use crate::{CaseMode, FieldPattern, Literal, MAX_PATTERN_CHARACTERS, Predicate, Query, RangeBound, Value};
 
-/// The stored times whose value in a column of `data_type` passes `test`.
-fn list_time_ranges(test: &ValueTest, data_type: DataType) -> Option<Vec<TimeRange>> {
+/// The stored times whose value in `field` passes `test`. `None` unless `field` is the row's time.
+fn list_time_ranges(test: &ValueTest, field: &StoredField) -> Option<Vec<TimeRange>> {
+    let data_type = field.description.data_type.filter(|_| field.description.is_row_time)?;
     // The first stored time that is read as `value` or later, and the last that is read as `value` or earlier.
     let find_extent = |value: &Value| match *value {
         Value::Date(time) | Value::DateNanos(time) if data_type == DataType::DateNanos => Some((time, time)),
@@ -56,8 +57,9 @@ fn list_time_ranges(test: &ValueTest, data_type: DataType) -> Option<Vec<TimeRan
 /// The times of the rows that `filter` keeps, if it keeps exactly the rows of one range.
 pub(super) fn find_time_range(filter: &ComputedFilter, resolver: &mut FieldResolver) -> Option<TimeRange> {
     let (input, test) = filter.find_value_test().filter(|(input, _)| input.data_type.is_date())?;
-    let [range] = list_time_ranges(&test, input.data_type)?[..] else { return None };
-    resolve_field(resolver, &input.name, input.data_type).description.is_row_time.then_some(range)
+    let field = resolve_field(resolver, &input.name, input.data_type);
+    let [range] = list_time_ranges(&test, &field)?[..] else { return None };
+    Some(range)
 }
 
 fn create_predicate(
@@ -103,8 +105,10 @@ fn create_typed_literal(value: &Value, input: &InputField, field: &StoredField) 
                 format_value(&Value::from_timestamp(time, own_type == DataType::DateNanos)).into_owned();
             is_exact.then(|| Literal { text, is_string: true, ..Literal::from_timestamp(time) })
         }
-        // The column rounds a stored integer of this magnitude, and a clause does not.
-        _ if input.data_type == DataType::Double && value.to_f64()?.abs() >= (1_u64 << 53) as f64 => None,
+        // A comparison with a double rounds a stored integer of this magnitude, and a clause does not.
+        Value::Float(float) if float.abs() >= MAX_EXACT_INTEGER => None,
+        // It also rounds the literal if the stored number is beyond 64 bits.
+        Value::Unsigned(integer) if integer as f64 == u64::MAX as f64 => None,
         Value::Float(_) if input.data_type != DataType::Double || field.parts[0].1 == Conversion::Long => {
             None
         }
@@ -112,7 +116,7 @@ fn create_typed_literal(value: &Value, input: &InputField, field: &StoredField) 
     }
 }
 
-fn select_sources(name: &str, nodes: impl IntoIterator<Item = (Source, Node)>) -> Node {
+pub(super) fn select_sources(name: &str, nodes: impl IntoIterator<Item = (Source, Node)>) -> Node {
     let nodes = nodes.into_iter().filter(|(_, node)| !matches!(node, Node::None));
     let selectors = Vec::from_iter(nodes.map(|(source, node)| FieldSelector {
         boost: 1.0,
@@ -154,9 +158,7 @@ impl Compiler<'_> {
             }
             if input.reads_misfits {
                 clause = Some(self.select_misfit_candidates(input, &field));
-            } else if let Some(ranges) = list_time_ranges(&test, input.data_type)
-                && field.description.is_row_time
-            {
+            } else if let Some(ranges) = list_time_ranges(&test, &field) {
                 let ranges = ranges.into_iter().filter(|range| range.start <= range.end).map(|range| {
                     (
                         Bound::Included(Value::DateNanos(range.start)),

@@ -179,7 +179,9 @@ impl Query {
             [Predicate::Match(options)] => {
                 let mut token_count = 0;
                 tokenize(&options.value.text, |_, _| token_count += 1);
-                !is_identifier(&options.value.text) || (token_count > 1 && options.operator == Operator::Or)
+                !is_identifier(&options.value.text)
+                    || (token_count > 1
+                        && matches!(options.operator, Operator::Or | Operator::OrAcrossFields))
             }
             _ => true,
         }

@@ -1,16 +1,13 @@
 //! The operators of `query_string` and `simple_query_string`.
 //!
 //! Lucene drops a clause that analyzes to no token, such as `user:"-"` on a text field, before it applies the operators.
-//! On a keyword field the same clause is an exact value. So a list with such a clause stays a [`Query::Clauses`]
-//! until the mapping is known, and every other list becomes a [`Query::Bool`] when it is parsed.
+//! On a keyword field the same clause is an exact value. The mapping also decides whether `minimum_should_match` counts
+//! the tokens of a text. So a list with either stays a [`Query::Clauses`] until the mapping is known, and every other list becomes a [`Query::Bool`] when it is parsed.
 
 use dunlin_segment::tokenize;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    BoolQuery, FieldPattern, FieldQuery, Literal, MatchOptions, MinimumShouldMatch, Operator, Predicate,
-    Query,
-};
+use super::{BoolQuery, FieldQuery, Literal, MatchOptions, MinimumShouldMatch, Operator, Predicate, Query};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Occurrence {
@@ -25,8 +22,23 @@ pub struct Clause<Operand = Query> {
     pub conjunction: Option<Operator>,
     /// The `+` or `NOT` before the clause.
     pub modifier: Option<Occurrence>,
+    /// `query` is the text of adjacent terms under a `minimum_should_match`, which may count each token as a clause.
+    pub has_adjacent_terms: bool,
     pub query: Operand,
 }
+
+/// How one index analyzes the fields of a clause.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ClauseAnalysis {
+    /// A clause without a token is left out.
+    pub drops_tokenless_clause: bool,
+    /// Every field that the index has is text, and there is at least one.
+    pub is_text: bool,
+    /// The clause selects one field.
+    pub has_one_field: bool,
+}
+
+type Analyzer<'a> = dyn FnMut(&FieldQuery) -> ClauseAnalysis + 'a;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum QuerySyntax {
@@ -50,24 +62,75 @@ impl Literal {
         self.find_last_token_end().is_some()
     }
 
-    pub(crate) fn find_last_token_end(&self) -> Option<usize> {
+    pub fn count_tokens(&self) -> usize {
+        let mut token_count = 0;
+        tokenize(&self.text, |_, _| token_count += 1);
+        token_count
+    }
+
+    fn find_last_token_end(&self) -> Option<usize> {
         let mut end_offset = None;
         tokenize(&self.text, |_, span| end_offset = Some(span.end));
         end_offset
     }
 }
 
-pub fn selects_one_field(fields: &[FieldPattern]) -> bool {
-    matches!(fields, [field] if !field.pattern.contains('*'))
+impl MatchOptions {
+    /// Whether the last token of `value` is a prefix.
+    pub(crate) fn ends_with_prefix(&self) -> bool {
+        self.is_prefix
+            && (!self.requires_prefix_at_end
+                || self.value.find_last_token_end() == Some(self.value.text.len()))
+    }
+}
+
+impl FieldQuery {
+    /// Whether Lucene's query is one list of tokens, and not the best of one query for each field.
+    fn has_token_clauses(&self, analyze: &mut Analyzer) -> bool {
+        let Predicate::Match(MatchOptions { operator, .. }) = self.predicate else { return false };
+        let ClauseAnalysis { is_text, has_one_field, .. } = analyze(self);
+        is_text && (has_one_field || matches!(operator, Operator::AndAcrossFields | Operator::OrAcrossFields))
+    }
+
+    /// One query for each token, if there are several and Lucene adds them to the enclosing list.
+    fn split_tokens(&self, analyze: &mut Analyzer) -> Option<Vec<Query>> {
+        let Predicate::Match(options) = &self.predicate else { return None };
+        let is_boosted = matches!(&self.fields[..], [field] if field.boost != 1.0);
+        let mut tokens = Vec::new();
+        tokenize(&options.value.text, |token, _| tokens.push(Literal::from_text(token)));
+        let prefix_index = options.ends_with_prefix().then(|| tokens.len().saturating_sub(1));
+        let create_query = |(index, token)| {
+            let is_prefix = Some(index) == prefix_index;
+            let predicate =
+                Predicate::Match(MatchOptions { is_prefix, ..MatchOptions::new(token, Operator::Or) });
+            Query::Field(Self { fields: self.fields.clone(), predicate, ..*self })
+        };
+        (tokens.len() > 1 && !is_boosted && self.has_token_clauses(analyze))
+            .then(|| tokens.into_iter().enumerate().map(create_query).collect())
+    }
 }
 
 impl Query {
     pub fn from_clauses(clauses: Vec<Clause>, syntax: QuerySyntax, default_operator: Operator) -> Self {
         let list = ClauseList { clauses, syntax, default_operator, minimum_should_match: None };
-        if list.iterate_queries().any(Self::has_tokenless_clause) {
+        if list.clauses.iter().any(|clause| clause.has_adjacent_terms || clause.query.has_tokenless_clause())
+        {
             Self::Clauses(list)
         } else {
             list.apply_operators(&mut Some).unwrap_or(Self::MatchNone)
+        }
+    }
+
+    /// Whether it has a [`Self::Clauses`] at any depth.
+    pub(crate) fn has_clause_list(&self) -> bool {
+        match self {
+            Self::Clauses(_) => true,
+            Self::ConstantScore(query) | Self::Boost { query, .. } => query.has_clause_list(),
+            Self::DisMax { queries, .. } => queries.iter().any(Self::has_clause_list),
+            Self::Bool(BoolQuery { must, filter, should, must_not, .. }) => {
+                [must, filter, should, must_not].into_iter().flatten().any(Self::has_clause_list)
+            }
+            _ => false,
         }
     }
 
@@ -83,43 +146,76 @@ impl Query {
         }
     }
 
-    /// Applies to the outermost list of optional clauses, or to the tokens of a lone text in a single field.
+    /// Applies to the outermost list of optional clauses, or to the tokens of a lone text.
     pub fn set_minimum_should_match(&mut self, minimum: Option<MinimumShouldMatch>) {
         match self {
             _ if minimum.is_none() => {}
             Self::Bool(query) => query.minimum_should_match = minimum,
             Self::Boost { query, .. } => query.set_minimum_should_match(minimum),
             Self::Clauses(list) => list.minimum_should_match = minimum,
-            Self::Field(FieldQuery { fields, predicate: Predicate::Match(options), .. })
-                if selects_one_field(fields) =>
-            {
-                options.minimum_should_match = minimum;
+            Self::Field(FieldQuery { predicate: Predicate::Match(_), .. }) => {
+                let query = std::mem::take(self);
+                *self = Self::Clauses(ClauseList {
+                    clauses: vec![Clause {
+                        conjunction: None,
+                        modifier: None,
+                        has_adjacent_terms: false,
+                        query,
+                    }],
+                    syntax: QuerySyntax::Classic,
+                    default_operator: Operator::Or,
+                    minimum_should_match: minimum,
+                });
             }
             _ => {}
         }
     }
 
-    /// Drops the clauses of a query string that have no token and only analyzed fields. Returns `None` if none remains.
-    pub(crate) fn drop_tokenless_clauses(
-        self,
-        is_analyzed: &mut impl FnMut(&FieldQuery) -> bool,
-    ) -> Option<Self> {
+    /// As [`Self::set_minimum_should_match`], for a query without [`Self::Clauses`].
+    fn apply_minimum_should_match(&mut self, minimum: MinimumShouldMatch, analyze: &mut Analyzer) {
         match self {
-            Self::Clauses(list) => {
-                let is_simple = list.syntax == QuerySyntax::Simple;
-                list.apply_operators(&mut |query| match query {
+            Self::Bool(query) => query.minimum_should_match = Some(minimum),
+            Self::Boost { query, .. } => query.apply_minimum_should_match(minimum, analyze),
+            Self::Field(query) => {
+                if let (true, Predicate::Match(options)) =
+                    (query.has_token_clauses(analyze), &mut query.predicate)
+                {
+                    options.minimum_should_match = Some(minimum);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Applies the operators of a query string, without the clauses that have no token and only analyzed fields.
+    /// Returns `None` if no clause remains.
+    pub(crate) fn resolve_clauses(self, analyze: &mut Analyzer) -> Option<Self> {
+        match self {
+            Self::Clauses(mut list) => {
+                list.split_adjacent_terms(analyze);
+                let (is_simple, minimum) =
+                    (list.syntax == QuerySyntax::Simple, list.minimum_should_match.take());
+                let mut query = list.apply_operators(&mut |query| match query {
                     // The simple syntax keeps a prefix without a token, which matches nothing.
                     Self::Field(FieldQuery {
                         predicate: Predicate::Match(MatchOptions { is_prefix: true, .. }),
                         ..
                     }) if is_simple => Some(query),
-                    _ => query.drop_tokenless_clauses(is_analyzed),
-                })
+                    _ => query.resolve_clauses(analyze),
+                })?;
+                if let Some(minimum) = minimum {
+                    query.apply_minimum_should_match(minimum, analyze);
+                }
+                Some(query)
             }
             Self::Boost { query, boost } => {
-                Some(Self::Boost { query: Box::new(query.drop_tokenless_clauses(is_analyzed)?), boost })
+                Some(Self::Boost { query: Box::new(query.resolve_clauses(analyze)?), boost })
             }
-            Self::Field(ref query) if self.has_tokenless_clause() && is_analyzed(query) => None,
+            Self::Field(ref query)
+                if self.has_tokenless_clause() && analyze(query).drops_tokenless_clause =>
+            {
+                None
+            }
             query => Some(query),
         }
     }
@@ -130,19 +226,34 @@ impl ClauseList {
         self.clauses.iter().map(|clause| &clause.query)
     }
 
+    /// A lone text stays whole, so that it still compares with dates and numbers.
+    fn split_adjacent_terms(&mut self, analyze: &mut Analyzer) {
+        if self.clauses.len() == 1 {
+            return;
+        }
+        for clause in std::mem::take(&mut self.clauses) {
+            match &clause.query {
+                Query::Field(text)
+                    if clause.has_adjacent_terms
+                        && let Some(tokens) = text.split_tokens(analyze) =>
+                {
+                    self.clauses.extend(tokens.into_iter().map(|query| Clause { query, ..clause }))
+                }
+                _ => self.clauses.push(clause),
+            }
+        }
+    }
+
     /// `resolve` returns `None` for a clause to drop. The result is `None` if every clause is dropped.
     fn apply_operators(self, resolve: &mut dyn FnMut(Query) -> Option<Query>) -> Option<Query> {
-        let clauses = self.clauses.into_iter().map(|Clause { conjunction, modifier, query }| Clause {
-            conjunction,
-            modifier,
-            query: resolve(query),
-        });
-        let mut query = match self.syntax {
+        let clauses =
+            self.clauses.into_iter().map(|Clause { conjunction, modifier, has_adjacent_terms, query }| {
+                Clause { conjunction, modifier, has_adjacent_terms, query: resolve(query) }
+            });
+        match self.syntax {
             QuerySyntax::Classic => apply_classic_operators(clauses, self.default_operator),
             QuerySyntax::Simple => apply_simple_operators(clauses, self.default_operator),
-        }?;
-        query.set_minimum_should_match(self.minimum_should_match);
-        Some(query)
+        }
     }
 }
 
@@ -155,7 +266,7 @@ fn apply_classic_operators(
     let mut clauses = clauses.peekable();
     let is_first_plain = matches!(clauses.peek(), Some(Clause { modifier: None, query: Some(_), .. }));
     let mut operands: Vec<(Occurrence, Query)> = Vec::new();
-    for Clause { conjunction, modifier, query } in clauses {
+    for Clause { conjunction, modifier, query, .. } in clauses {
         match (operands.last_mut(), conjunction) {
             (Some((Occurrence::Prohibited, _)), _) => {}
             (Some((previous, _)), Some(Operator::And)) => *previous = Occurrence::Required,
@@ -196,7 +307,7 @@ fn apply_simple_operators(
         _ => Some(Query::Bool(BoolQuery { must: operands, ..BoolQuery::default() })),
     };
     let (mut operands, mut list_operator, mut pending_operator) = (Vec::new(), default_operator, None);
-    for Clause { conjunction, modifier, query } in clauses {
+    for Clause { conjunction, modifier, query, .. } in clauses {
         pending_operator = pending_operator.or(conjunction);
         let Some(mut query) = query else { continue };
         if modifier == Some(Occurrence::Prohibited) {

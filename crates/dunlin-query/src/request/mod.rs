@@ -118,6 +118,8 @@ pub struct SortField {
     pub fraction_order: Option<SortOrder>,
     /// For the first key, unless it is `@timestamp`: ties come newest first.
     pub has_newest_ties_first: bool,
+    /// Each index reads dates in its own precision, even if the key is in nanoseconds.
+    pub keeps_field_precision: bool,
 }
 
 impl SortField {
@@ -130,6 +132,7 @@ impl SortField {
             nanosecond_override: None,
             fraction_order: None,
             has_newest_ties_first: false,
+            keeps_field_precision: false,
         }
     }
 

@@ -159,6 +159,8 @@ pub enum Operator {
     And,
     /// As `And`, but each token may be in another of the fields (`cross_fields`).
     AndAcrossFields,
+    /// As `Or`, but `minimum_should_match` counts the tokens in all of the fields (`cross_fields`).
+    OrAcrossFields,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

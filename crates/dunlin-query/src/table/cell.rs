@@ -198,6 +198,9 @@ pub fn convert_value(value: &Value, target: DataType) -> Option<Value> {
         (DataType::DateNanos, Value::Integer(nanoseconds)) => {
             Some(Value::DateNanos(dunlin_core::convert_from_nanoseconds((*nanoseconds).into())))
         }
+        (DataType::DateNanos, Value::Float(_)) => {
+            convert_value(&convert_value(value, DataType::Long)?, target)
+        }
         (DataType::DateNanos, _) => None,
         (DataType::Double, Value::String(text)) => create_float(text.trim().parse().ok()?),
         (DataType::Double, _) => create_float(value.to_f64()?),
@@ -205,7 +208,11 @@ pub fn convert_value(value: &Value, target: DataType) -> Option<Value> {
             create_integer(integer.into(), target)
         }
         (_, Value::String(text)) => convert_value(&Value::parse_number(text)?, target),
-        (_, Value::Integer(integer) | Value::DateNanos(integer)) => create_integer((*integer).into(), target),
+        (DataType::Long, Value::Unsigned(_)) => Some(value.clone()),
+        (_, Value::Integer(integer)) => create_integer((*integer).into(), target),
+        (_, Value::DateNanos(timestamp)) => {
+            create_integer(dunlin_core::convert_to_nanoseconds(*timestamp), target)
+        }
         // As in Java, a tie is rounded up.
         _ => {
             let float = value.to_f64()?;

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 
 use dunlin_core::{Timestamp, convert_from_nanoseconds, convert_to_milliseconds, convert_to_nanoseconds};
 use dunlin_date::{DateFormat, Interval, NANOSECONDS_PER_MILLISECOND, Rounding, TimeZone};
+use jiff::SignedDuration;
 use jiff::civil::DateTime;
 use serde::{Deserialize, Serialize};
 
@@ -46,12 +47,18 @@ fn get_timestamp(cell: &Cell) -> Option<Timestamp> {
     }
 }
 
+/// Civil times reach the end of 9999, and jiff's instants do not.
+const EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
+
 fn convert_to_civil(timestamp: Timestamp) -> Option<DateTime> {
-    Some(TimeZone::UTC.to_datetime(jiff::Timestamp::from_nanosecond(convert_to_nanoseconds(timestamp)).ok()?))
+    let nanoseconds = convert_to_nanoseconds(timestamp);
+    let duration = i64::try_from(nanoseconds)
+        .map_or_else(|_| SignedDuration::from_nanos_i128(nanoseconds), SignedDuration::from_nanos);
+    EPOCH.checked_add(duration).ok()
 }
 
-fn count_nanoseconds(time: DateTime) -> Option<i128> {
-    Some(TimeZone::UTC.to_timestamp(time).ok()?.as_nanosecond())
+fn count_nanoseconds(time: DateTime) -> i128 {
+    time.duration_since(EPOCH).as_nanos()
 }
 
 fn count_months(time: DateTime) -> i64 {
@@ -76,7 +83,7 @@ pub(super) fn compute_date_function(function: &Function, arguments: &[&Cell]) ->
         Function::DateAdd { months, milliseconds } => {
             let time =
                 convert_to_civil(timestamp)?.checked_add(jiff::Span::new().try_months(months).ok()?).ok()?;
-            count_nanoseconds(time)? + scale_milliseconds(milliseconds)
+            count_nanoseconds(time) + scale_milliseconds(milliseconds)
         }
         Function::DateTruncate(Interval::Fixed(milliseconds)) => {
             let time = convert_to_milliseconds(timestamp);
@@ -90,7 +97,7 @@ pub(super) fn compute_date_function(function: &Function, arguments: &[&Cell]) ->
             let start = months - (months - 12).checked_rem_euclid(month_count)?;
             count_nanoseconds(
                 DateTime::new((start / 12).try_into().ok()?, (start % 12) as i8 + 1, 1, 0, 0, 0, 0).ok()?,
-            )?
+            )
         }
         Function::DateDifference { months: 0, nanoseconds } => {
             let difference =

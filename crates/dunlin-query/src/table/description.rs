@@ -27,8 +27,6 @@ pub struct ColumnDescription {
     pub differs_in_search: bool,
     /// A search rounds a literal to the field's precision, and clamps a value beyond its range.
     pub has_narrow_floats: bool,
-    /// A search reads integers exactly, which a column of doubles rounds.
-    pub has_exact_integers: bool,
     /// An option of the declaration that changes the field's values in Elasticsearch.
     pub ignored_option: Option<String>,
 }
@@ -78,7 +76,6 @@ impl ColumnDescription {
             is_present: true,
             differs_in_search: option.is_some(),
             has_narrow_floats: data_type == DataType::Double && field.field_type != FieldType::Double,
-            has_exact_integers: data_type == DataType::Long,
             ignored_option: option.filter(|option| !keeps_values(option)).cloned(),
             ..Self::default()
         }
@@ -113,8 +110,7 @@ fn describe_path(schema: BoundSchema, path: &str) -> ColumnDescription {
                 DataType::Boolean => has_any(&[JsonTypes::STRING, JsonTypes::INTEGER, JsonTypes::FLOAT]),
                 _ => true,
             };
-            let has_exact_integers = description.has_exact_integers || field.has_exact_numbers;
-            ColumnDescription { may_have_misfits, has_exact_integers, ..description }
+            ColumnDescription { may_have_misfits, ..description }
         }
     }
 }
@@ -135,19 +131,16 @@ fn resolve_declared(
     resolver: &mut FieldResolver,
     path: &str,
     field: &FieldMapping,
-    column_type: DataType,
 ) -> Option<(Source, Conversion)> {
     if let Some(value) = field.get_constant_value() {
         (path, field).hash(&mut resolver.hasher);
         return Some((Source::Constant(value.to_owned()), KEYWORD));
     }
     Some(match resolver.resolve_declared(path, field).ok()? {
-        // As in a sort, the times of all indexes have the finest precision among them.
-        (Source::Timestamp, _) => {
-            let own_type = get_data_type(field.field_type);
-            let data_type = if column_type.is_date() { column_type } else { own_type };
-            (Source::Timestamp, Conversion::Timestamp { has_nanoseconds: data_type == DataType::DateNanos })
-        }
+        (Source::Timestamp, _) => (
+            Source::Timestamp,
+            Conversion::Timestamp { has_nanoseconds: field.field_type == FieldType::DateNanos },
+        ),
         (source, FieldClass::Typed(conversion)) => (source, conversion),
         (source, _) => (source, KEYWORD),
     })
@@ -168,7 +161,7 @@ fn resolve_path(
         Vec::from_iter([(source, conversion)].into_iter().chain(unconverted))
     };
     if let Some(field) = timestamp.as_ref().or(schema.find_declaration(path)) {
-        return match resolve_declared(resolver, path, field, column_type) {
+        return match resolve_declared(resolver, path, field) {
             Some(part) if schema.find_inferred_field(path).is_some() => add_unconverted(part),
             part => Vec::from_iter(part),
         };
@@ -217,7 +210,7 @@ pub(crate) fn resolve_field(resolver: &mut FieldResolver, name: &str, column_typ
         if description.is_present && !has_common_type {
             description.differs_in_search = true;
         } else if is_present || is_unlisted {
-            parts.extend(resolve_declared(resolver, path, &field, column_type));
+            parts.extend(resolve_declared(resolver, path, &field));
             description = ColumnDescription {
                 is_present: is_present || description.is_present,
                 is_unlisted: is_unlisted || description.is_unlisted,

@@ -5,6 +5,7 @@ use dunlin_schema::IndexSchema;
 use dunlin_segment::Number;
 
 use super::description::{create_resolver, resolve_field};
+use super::numbers::exceeds_exact_integers;
 use super::{Cell, DataType, InputField, convert_value};
 use crate::Value;
 use crate::conversion::Conversion;
@@ -55,8 +56,10 @@ impl DataType {
             | (Self::Boolean, Value::Boolean(_))
             | (Self::Date, Value::Date(_))
             | (Self::Ip, Value::Ip(_)) => value,
-            // Clauses, sorts and aggregations read a number beyond 64 bits, so the column has it too.
-            (Self::Long, Value::Float(float)) if float.abs() >= -(i64::MIN as f64) => value,
+            // A number beyond 64 bits, or a fraction in an index that has no stored kind for the field.
+            (Self::Long, Value::Float(_)) => value,
+            // A double would round it.
+            (Self::Double, Value::Integer(_) | Value::Unsigned(_)) if exceeds_exact_integers(&value) => value,
             (Self::Keyword | Self::Text, _)
             | (Self::Double, Value::Integer(_) | Value::Unsigned(_))
             | (Self::Date | Self::DateNanos, Value::Date(_) | Value::DateNanos(_)) => {
@@ -145,6 +148,10 @@ fn convert_scalar(conversion: &Conversion, SourceValue { text, is_string }: &Sou
         Some(Value::Unsigned(integer)) => Number::Unsigned(integer),
         Some(Value::Float(float)) => Number::Float(float),
         Some(Value::Boolean(boolean)) => Number::Boolean(boolean),
-        _ => return Value::Missing,
+        // A segment stores a number that overflows a double as the nearest finite one.
+        _ => match text.parse::<f64>() {
+            Ok(float) => Number::Float(float.clamp(f64::MIN, f64::MAX)),
+            Err(_) => return Value::Missing,
+        },
     })
 }

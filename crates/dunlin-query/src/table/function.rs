@@ -9,6 +9,7 @@ use dunlin_pattern::Captures;
 use serde::{Deserialize, Serialize};
 
 use super::{Cell, DataType, DatePart, MathFunction, Pattern, convert_value, dates, numbers, text};
+use crate::phrase::{Phrase, PhrasePositions};
 use crate::value::convert_to_ipv6;
 use crate::{BinaryOperator, SortOrder, Value};
 
@@ -52,6 +53,12 @@ pub enum Function {
     DateParse,
 
     Matches(Pattern),
+    /// Whether the values, in their order, have a phrase of at least two `tokens` with a `slop` above 0.
+    MatchesPhrase {
+        tokens: Vec<String>,
+        is_prefix: bool,
+        slop: u32,
+    },
     /// The text and the replacement.
     Replace(Pattern),
     Categorize,
@@ -95,7 +102,7 @@ fn test_ordering(operator: BinaryOperator, ordering: Ordering) -> bool {
 }
 
 /// `None` if `block` is invalid.
-fn is_in_block(address: IpAddr, block: &str) -> Option<bool> {
+pub fn is_in_block(address: IpAddr, block: &str) -> Option<bool> {
     let (network, prefix_length) =
         block.split_once('/').map_or((block, None), |(network, length)| (network, Some(length)));
     let network: IpAddr = network.parse().ok()?;
@@ -159,14 +166,25 @@ impl Function {
             Self::Not => !first.get_boolean()?,
             Self::IsNull => values.is_empty(),
             Self::Compare(operator) => {
-                test_ordering(*operator, first.get_single_value()?.cmp(others.first()?.get_single_value()?))
+                let (left, right) = (first.get_single_value()?, others.first()?.get_single_value()?);
+                test_ordering(*operator, numbers::compare_operands(left, right))
             }
-            Self::In(candidates) => candidates.binary_search(first.get_single_value()?).is_ok(),
+            Self::In(candidates) => numbers::contains_operand(candidates, first.get_single_value()?),
             Self::CidrMatch => {
                 let Value::Ip(address) = first.get_single_value()? else { return None };
-                others.iter().try_fold(false, |is_found, block| {
-                    Some(is_in_block(*address, block.get_string()?)? || is_found)
+                let is_complete = others.iter().all(|blocks| !blocks.get_values().is_empty());
+                let mut blocks = is_complete.then(|| others.iter().flat_map(|blocks| blocks.get_values()))?;
+                blocks.try_fold(false, |is_found, block| {
+                    Some(is_in_block(*address, &super::format_value(block))? || is_found)
                 })?
+            }
+            Self::MatchesPhrase { tokens, is_prefix, slop } if tokens.len() > 1 => {
+                let phrase = Phrase::from_tokens(tokens, *is_prefix, *slop);
+                let mut positions = PhrasePositions::new(&phrase);
+                values
+                    .iter()
+                    .for_each(|value| phrase.append_positions(&super::format_value(value), &mut positions));
+                phrase.measure_row_frequency(&positions) > 0.0
             }
             Self::ContainsValues => {
                 let superset = HashSet::from_iter(values);
@@ -197,6 +215,10 @@ impl Function {
                 let convert = |value| Value::String(convert_case(&super::format_value(value)));
                 return Some(values.iter().map(convert).collect());
             }
+            Self::UrlDecode => {
+                let decode = |value| text::decode_url(&super::format_value(value)).map(Value::String);
+                return Some(values.iter().filter_map(decode).collect());
+            }
             Self::AppendValues => return Some(list_all_values()?.cloned().collect()),
             Self::CountValues => return Some(Value::Integer(list_all_values()?.count() as i64).into()),
             Self::DeduplicateValues => {
@@ -218,9 +240,7 @@ impl Function {
                 return Some(Cell::from_iter(sorted));
             }
             Self::SumValues(data_type) => {
-                let add_value =
-                    |sum, value| numbers::compute_arithmetic(BinaryOperator::Add, *data_type, &sum, value);
-                return list_all_values()?.try_fold(Value::Integer(0), add_value).map(Cell::Single);
+                return numbers::sum_values(values, *data_type).map(Cell::Single);
             }
             Self::Arithmetic(operator, data_type) => {
                 let (left, right) = (first.get_single_value()?, others.first()?.get_single_value()?);

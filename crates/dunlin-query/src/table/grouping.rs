@@ -6,7 +6,8 @@ use dunlin_core::{Result, check_step, format_error, is_step_interrupted};
 use serde::{Deserialize, Serialize};
 
 use super::batch::{Batch, Column};
-use super::cell::{create_float, create_integer, estimate_value_work};
+use super::cell::{create_float, estimate_value_work};
+use super::numbers::IntegerSum;
 use super::{AggregateFunction, Cell, DataType, Grouping};
 use crate::partial::hit_order::compare_with_missing;
 use crate::partial::{DistinctSketch, PartialStats, QuantileSketch, WORK_PER_BUCKET};
@@ -18,7 +19,7 @@ const BYTES_PER_GROUP: usize = 96;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Accumulator {
     Count(u64),
-    IntegerSum(Option<i128>),
+    IntegerSum(Box<IntegerSum>),
     Statistics(Box<PartialStats>),
     Moments(Moments),
     /// The first values in the aggregate's order.
@@ -75,7 +76,7 @@ impl Accumulator {
             Values => Self::Values { values: BTreeSet::new(), byte_count: 0 },
             Min | Max | Top { .. } => Self::Top(Vec::new()),
             First { .. } => Self::First(None),
-            IntegerSum => Self::IntegerSum(None),
+            AggregateFunction::IntegerSum => Self::IntegerSum(Box::default()),
             FloatSum | Average => Self::Statistics(Box::default()),
             StandardDeviation => Self::Moments(Moments::default()),
             Percentile(_) => Self::Quantiles(Box::default()),
@@ -87,10 +88,7 @@ impl Accumulator {
         let new_values = new_values.take_while(|value| !is_step_interrupted(estimate_value_work(value)));
         match self {
             Self::Count(_) | Self::First(_) => {}
-            Self::IntegerSum(sum) => new_values
-                // A value beyond 64 bits is inexact, so it makes the sum overflow.
-                .map(|value| super::numbers::get_wide_integer(value).unwrap_or(1 << 80))
-                .for_each(|integer| *sum.get_or_insert(0) += integer),
+            Self::IntegerSum(sum) => new_values.for_each(|value| sum.add_value(value)),
             Self::Statistics(statistics) => {
                 statistics.add_values(&Vec::from_iter(new_values.filter_map(Value::to_f64)), false)
             }
@@ -162,7 +160,7 @@ impl Accumulator {
     fn merge_state(&mut self, function: AggregateFunction, other: &Self) {
         match (&mut *self, other) {
             (Self::Count(count), Self::Count(other)) => *count += other,
-            (Self::IntegerSum(sum), Self::IntegerSum(Some(other))) => *sum.get_or_insert(0) += other,
+            (Self::IntegerSum(sum), Self::IntegerSum(other)) => sum.merge_sum(other),
             (Self::Statistics(statistics), Self::Statistics(other)) => statistics.merge(other),
             (Self::Moments(moments), Self::Moments(other)) => moments.merge_moments(*other),
             (Self::Distinct(sketch), Self::Distinct(other)) => sketch.merge(other),
@@ -178,7 +176,8 @@ impl Accumulator {
 
     fn get_heap_size(&self) -> usize {
         match self {
-            Self::Count(_) | Self::IntegerSum(_) | Self::Moments(_) => 0,
+            Self::Count(_) | Self::Moments(_) => 0,
+            Self::IntegerSum(_) => size_of::<IntegerSum>(),
             Self::Statistics(_) => size_of::<PartialStats>(),
             Self::Top(values) => measure_values(values),
             Self::First(first) => first.as_deref().map_or(0, |first @ (value, cell)| {
@@ -195,7 +194,7 @@ impl Accumulator {
             Self::Count(count) => return Value::Integer(*count as i64).into(),
             Self::Distinct(sketch) => return Value::Integer(sketch.estimate_count() as i64).into(),
             Self::IntegerSum(sum) => {
-                return Cell::from_iter(sum.and_then(|sum| create_integer(sum, DataType::Long)));
+                return Cell::from_iter(sum.compute_value(DataType::Long));
             }
             Self::First(first) => return first.as_ref().map_or(Cell::NULL, |first| first.1.clone()),
             Self::Top(values) => return values.iter().cloned().collect(),

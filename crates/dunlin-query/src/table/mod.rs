@@ -25,8 +25,8 @@ pub use cell::{Cell, DataType, convert_value, format_value};
 pub use dates::DatePart;
 pub use description::{ColumnDescription, describe_column};
 pub use field::{SourceReader, SourceValue};
-pub use function::Function;
-pub use numbers::MathFunction;
+pub use function::{Function, is_in_block};
+pub use numbers::{MAX_EXACT_INTEGER, MathFunction};
 pub use pattern::{Pattern, PatternSyntax};
 use serde::{Deserialize, Serialize};
 pub use stages::{evaluate_constant, run_stages};
@@ -217,8 +217,13 @@ impl Scan {
         let mut reads_order = false;
         for expression in self.stages.iter().filter_map(Stage::get_expression) {
             expression.visit_nodes(&mut |node| {
-                reads_order |=
-                    matches!(node, Expression::Call(Function::SliceValues | Function::JoinValues, _))
+                reads_order |= matches!(
+                    node,
+                    Expression::Call(
+                        Function::SliceValues | Function::JoinValues | Function::MatchesPhrase { .. },
+                        _
+                    )
+                )
             });
         }
         reads_order

@@ -33,6 +33,15 @@ pub(super) fn join_strings<'a>(
     Ok(output.map(Value::String))
 }
 
+/// `None` if a `%` is not followed by two hexadecimal digits.
+pub(super) fn decode_url(text: &str) -> Option<String> {
+    let is_escape =
+        |rest: &str| rest.as_bytes().get(..2).is_some_and(|digits| digits.iter().all(u8::is_ascii_hexdigit));
+    let decode =
+        || percent_encoding::percent_decode_str(&text.replace('+', " ")).decode_utf8_lossy().into_owned();
+    text.split('%').skip(1).all(is_escape).then(decode)
+}
+
 fn slice_characters(text: &str, start: i64, length: i64) -> Option<&str> {
     let find_offset =
         |text: &str, index: usize| text.char_indices().nth(index).map_or(text.len(), |(offset, _)| offset);
@@ -61,7 +70,7 @@ pub(super) fn compute_text_function(function: &Function, text: &str, others: &[&
             create_string(slice_characters(text, get_integer(0, 1)?, get_integer(1, i64::MAX)?)?)
         }
         Function::Locate => {
-            let rest = slice_characters(text, get_integer(1, 1)?.max(1), i64::MAX)?;
+            let rest = slice_characters(text, get_integer(1, 1)?, i64::MAX)?;
             let count_characters =
                 |offset| text[..text.len() - rest.len() + offset].chars().count() as i64 + 1;
             Value::Integer(rest.find(get_string()?).map_or(0, count_characters))
@@ -73,9 +82,6 @@ pub(super) fn compute_text_function(function: &Function, text: &str, others: &[&
         Function::Trim { trims_start, trims_end } => {
             let text = text.trim_start_matches(|character| trims_start && character <= ' ');
             create_string(text.trim_end_matches(|character| trims_end && character <= ' '))
-        }
-        Function::UrlDecode => {
-            create_string(&percent_encoding::percent_decode_str(&text.replace('+', " ")).decode_utf8_lossy())
         }
         _ => return None,
     }))

@@ -256,5 +256,7 @@ fn an_unsupported_option_fails_only_deletions_and_queries_that_name_its_field() 
     };
     assert_eq!(list_sequences(DEFAULT_FIELDS_PATTERN, false), Ok(vec![1, 3, 4]));
     assert_eq!(list_sequences(DEFAULT_FIELDS_PATTERN, true), Err(ErrorKind::Unsupported));
+    assert_eq!(list_sequences("us*", false), Ok(vec![1]));
+    assert_eq!(list_sequences("tit*", false), Err(ErrorKind::Unsupported));
     assert_eq!(list_sequences("user", false), Err(ErrorKind::Unsupported));
 }

@@ -266,6 +266,7 @@ impl RequestGenerator<'_> {
             };
             let modes = [SortMode::Min, SortMode::Max, SortMode::Sum, SortMode::Avg, SortMode::Median];
             SortField {
+                keeps_field_precision: false,
                 key: SortKey::Field(name.to_owned()),
                 order: this.pick(&ORDERS),
                 missing: match this.random.u8(..4) {

@@ -71,7 +71,9 @@ async fn ends_at_its_timeout_or_cancellation(administrator: Client) {
     for query in &queries {
         send_query(&reader, "timeout=200ms", query).await.assert_contains(503, "timeout");
     }
-    for query in &queries[..2] {
+    // Node 0 is an indexer, and node 1 a searcher.
+    for (query, node_index) in queries.iter().zip([0; 3]).chain([(&queries[2], 1)]) {
+        let sender = reader.with_node(node_index);
         let cancel_tasks = async {
             loop {
                 tokio::time::sleep(std::time::Duration::from_millis(300)).await;
@@ -85,7 +87,7 @@ async fn ends_at_its_timeout_or_cancellation(administrator: Client) {
         };
         tokio::select! {
             biased;
-            response = send_query(&reader, "", query) => response.assert_contains(400, "task_cancelled_exception"),
+            response = send_query(&sender, "", query) => response.assert_contains(400, "task_cancelled_exception"),
             () = cancel_tasks => {}
         }
     }
@@ -134,10 +136,16 @@ async fn reads_a_long_beyond_64_bits_in_every_plan(client: Client) {
     for source in [json!({"n": 0.5}), json!({"n": u64::MAX - 1}), json!({"n": (1_u64 << 53) + 1})] {
         client.fetch_json("POST /rounded/_doc?refresh", source).await;
     }
-    for condition in ["n == 18446744073709551615", "n >= 18446744073709551615", "n == 9007199254740992.0"] {
+    for (condition, row_count) in [
+        ("n == 18446744073709551614", 1),
+        ("n >= 18446744073709551614", 1),
+        ("n == 18446744073709551615", 0),
+        ("n >= 18446744073709551615", 0),
+        ("n == 9007199254740992.0", 1),
+    ] {
         for start in ["FROM rounded", "FROM rounded | LIMIT 9"] {
             let query = format!("{start} | WHERE {condition} | STATS COUNT(*)");
-            assert_eq!(fetch_rows(&client, &query).await, json!([[1]]), "{query}");
+            assert_eq!(fetch_rows(&client, &query).await, json!([[row_count]]), "{query}");
         }
     }
 }

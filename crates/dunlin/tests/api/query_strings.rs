@@ -25,6 +25,83 @@ async fn create_index(client: &Client, index: &str, definition: Value) {
     client.fetch_json(&format!("POST /{index}/_bulk?refresh=wait_for"), body).await;
 }
 
+/// The expected ordinals are those of OpenSearch 3.5.
+#[tokio::test]
+async fn minimum_should_match_counts_tokens() {
+    let (_cluster, client) = start_cluster(&[]).await;
+    let texts = [
+        ("card", "timeout payment-api"),
+        ("card", "timeout search-api"),
+        ("timeout", "payment-api timeout"),
+        ("payment", "api timeout"),
+    ];
+    let format_item = |(ordinal, (title, message))| {
+        format!(
+            "{}\n{}\n",
+            json!({"index": {}}),
+            json!({"ordinal": ordinal, "title": title, "message": message})
+        )
+    };
+    client.fetch_json("PUT /logs", json!({"settings": {"index.query.default_field": "message"}})).await;
+    let body = String::from_iter(texts.into_iter().enumerate().map(format_item));
+    client.fetch_json("POST /logs/_bulk?refresh=wait_for", body).await;
+    let (one, both) = (json!(["message"]), json!(["title", "message"]));
+    for (name, text, fields, match_type, minimum, expected_ordinals) in [
+        ("multi_match", "payment timeout", &both, "cross_fields", "100%", &[0, 2, 3][..]),
+        ("multi_match", "card payment timeout search", &both, "cross_fields", "3", &[0, 1]),
+        ("query_string", "card timeout", &both, "cross_fields", "100%", &[0, 1]),
+        ("query_string", "card payment /time.*/", &both, "cross_fields", "100%", &[0]),
+        ("query_string", "card payment", &both, "best_fields", "100%", &[0, 1, 2, 3]),
+        ("query_string", "timeout payment-api", &one, "best_fields", "100%", &[0, 2]),
+        ("query_string", "timeout payment-api", &json!([]), "best_fields", "100%", &[0, 2]),
+        ("query_string", "message:(payment-api other time*)", &both, "best_fields", "3", &[0, 2]),
+        ("query_string", "timeout payment-api", &one, "phrase", "100%", &[0]),
+        ("query_string", "timeout payment-api", &json!(["message.keyword"]), "best_fields", "100%", &[0]),
+    ] {
+        let options =
+            json!({"query": text, "fields": fields, "type": match_type, "minimum_should_match": minimum});
+        assert_matches(&client, "logs", json!({name: options}), expected_ordinals).await;
+    }
+    let query = json!({"query_string": {"query": "timeout payment-api", "minimum_should_match": "100%"}});
+    assert_eq!(client.fetch_json("POST /logs/_delete_by_query", json!({"query": query})).await["deleted"], 2);
+}
+
+#[tokio::test]
+async fn sloppy_phrase_spans_the_strings_and_numbers_of_an_array() {
+    let (_cluster, client) = start_cluster(&[]).await;
+    let arrays = [
+        json!(["a", 7]),
+        json!(["a", "7"]),
+        json!(["a", "b", 7]),
+        json!([7, "a"]),
+        json!(["a", 8]),
+        json!(["a", true]),
+    ];
+    let format_item = |(ordinal, tags)| {
+        format!("{}\n{}\n", json!({"index": {}}), json!({"ordinal": ordinal, "tags": tags}))
+    };
+    let body = String::from_iter(arrays.into_iter().enumerate().map(format_item));
+    for (index, properties) in [("dynamic", json!({})), ("declared", json!({"tags": {"type": "text"}}))] {
+        client.fetch_json(&format!("PUT /{index}"), json!({"mappings": {"properties": properties}})).await;
+        client.fetch_json(&format!("POST /{index}/_bulk?refresh=wait_for"), body.clone()).await;
+        for (text, expected_ordinals) in [
+            (r#"tags:"a 7"~99"#, &[][..]),
+            (r#"tags:"a 7"~100"#, &[0, 1]),
+            (r#"tags:"a 7"~150"#, &[0, 1, 3]),
+            (r#"ta\*:"a 7"~250"#, &[0, 1, 2, 3]),
+            (r#""a true"~150"#, &[5]),
+            (r#"NOT tags:"a 7"~250"#, &[4, 5]),
+        ] {
+            assert_matches(&client, index, json!({"query_string": {"query": text}}), expected_ordinals).await;
+        }
+        let deletion = json!({"query": {"match_phrase": {"tags": {"query": "a 7", "slop": 100}}}});
+        assert_eq!(
+            client.fetch_json(&format!("POST /{index}/_delete_by_query"), deletion).await["deleted"],
+            2
+        );
+    }
+}
+
 #[tokio::test]
 async fn interprets_query_strings_by_field_type() {
     let (_cluster, client) = start_cluster(&[]).await;
