@@ -14,10 +14,12 @@ Each earlier fix added a local probe with a threshold, and each had a gap: 5 KB/
 | **A peer repeats the stalled upload, and then the indexer does** | Chosen. It asks the question that a move depends on, for any length, prefix and latency. |
 
 The store client remembers the oldest unanswered slot, head and data object. After 4 s a random peer sends a probe of that length to that prefix. If it takes under 2 s, the indexer gets ten times as long,
-and at least 4 s, for its own. It reports failing uploads only if that fails and the original is still unanswered, and then probes until it passes, so losing the shards does not clear the evidence.
+and at least 4 s, for its own. It reports failing uploads only if that fails, the prefix answers a read, and the original is still unanswered, and then probes until it passes, so losing the shards does not clear the evidence.
 
 Three rules keep a busy indexer out of this. Any confirmed slot clears the log's stall. A congested log explains a slow head or data object. The factor of ten exceeds the number of concurrent attempts.
 The peer starts with a 512th of the length and stops at its first failure, since a cancelled upload still drains megabytes of socket buffers into a narrow store.
+
+Without the read, an indexer that had lost one of several stores was quarantined for its uploads, with their backoff, a second before that loss was reported. `searcher_without_one_store_keeps_replicas.py --indexer` failed in 4 of 4 runs.
 
 ## Result
 

@@ -131,7 +131,9 @@ impl UploadMonitor {
     async fn compare_uploads(&self, node: &Node, sample: &UploadSample) {
         let Some(peer_duration) = measure_peer_upload(node, sample).await else { return };
         let timeout = STALL_DURATION.max(peer_duration.min(PEER_PROBE_TIMEOUT) * DURATION_FACTOR);
+        // If reads fail too, the node has lost a store. That is reported by other probes, and has no backoff.
         if can_upload(node, sample, timeout).await
+            || !node.store.probe_similar_read(sample).await
             || !node.store.list_stalled_uploads(STALL_DURATION).contains(sample)
         {
             return;

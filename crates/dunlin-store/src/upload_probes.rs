@@ -23,6 +23,13 @@ fn format_head_probe_key() -> String {
     format!("{HEADS_PREFIX}probe/head")
 }
 
+fn format_probe_key(sample: &UploadSample) -> Option<String> {
+    match sample.classify_upload()? {
+        (UploadKind::Head, _) => Some(format_head_probe_key()),
+        _ => Some(format!("{}/probe", sample.key.split_once('/')?.0)),
+    }
+}
+
 impl Store {
     /// Whether the prefix of the heads, and any data prefix, answer an upload. New objects avoid the other data prefixes.
     /// `None` if they do not, but the cause may be a congested network or a failure of reads too.
@@ -30,15 +37,13 @@ impl Store {
         let head_key = format_head_probe_key();
         let data_probes = (0..DATA_PREFIX_COUNT)
             .map(|index| self.probe_upload(format!("data-{index}/probe"), PROBE_TIMEOUT));
-        let read = self.get_backend().get_object(&head_key, None);
-        let (data_results, head_results, read_result) = futures::join!(
+        let (data_results, head_results, is_read_answered) = futures::join!(
             join_all(data_probes),
             // One request alone may fail by chance.
             join_all([(); 3].map(|()| self.probe_upload(head_key.clone(), PROBE_TIMEOUT))),
-            self.get_environment().run_with_timeout(PROBE_TIMEOUT / 2, read)
+            self.probe_read(&head_key, PROBE_TIMEOUT / 2)
         );
         let is_accepted = data_results.contains(&true) && head_results.contains(&true);
-        let is_read_answered = matches!(read_result, Some(Ok(_) | Err(BackendError::NotFound)));
         (is_accepted || is_read_answered && !self.is_upload_congested()).then_some(is_accepted)
     }
 
@@ -83,12 +88,20 @@ impl Store {
 
     /// As [`Self::probe_upload`], with the prefix and the length of `sample`.
     pub async fn probe_similar_upload(&self, sample: &UploadSample, timeout: Duration) -> bool {
-        let key = match (sample.classify_upload(), sample.key.split_once('/')) {
-            (Some((UploadKind::Head, _)), _) => format_head_probe_key(),
-            (Some(_), Some((prefix, _))) => format!("{prefix}/probe"),
-            _ => return false,
-        };
+        let Some(key) = format_probe_key(sample) else { return false };
         self.probe_upload_length(key, sample.byte_count, timeout).await
+    }
+
+    /// Whether the prefix of `sample` answers a read.
+    pub async fn probe_similar_read(&self, sample: &UploadSample) -> bool {
+        let Some(key) = format_probe_key(sample) else { return false };
+        self.probe_read(&key, PROBE_TIMEOUT).await
+    }
+
+    async fn probe_read(&self, key: &str, timeout: Duration) -> bool {
+        let result =
+            self.get_environment().run_with_timeout(timeout, self.get_backend().get_object(key, None)).await;
+        matches!(result, Some(Ok(_) | Err(BackendError::NotFound)))
     }
 
     /// As [`Self::probe_upload`] with a body of `byte_count` bytes.

@@ -97,6 +97,13 @@ async fn reports_no_low_bandwidth_that_a_peer_shares() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reports_no_failing_uploads_if_their_prefix_refuses_reads_too() {
+    let cluster = Cluster::start(1, 2, IndexerConfig::default()).await;
+    cluster.get_node(0).backend.set_rule(|_, key| key.starts_with("meta/").then_some(Fault::Lose));
+    assert_eq!(measure_detection(&cluster).await, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn write_outlasts_its_timeout_only_while_small_uploads_succeed() {
     for (bytes_per_second, expected_error) in [(1.0, Some(ErrorKind::OutcomeUnknown)), (70e3, None)] {
         let cluster = Cluster::start(1, 1, IndexerConfig::default()).await;
