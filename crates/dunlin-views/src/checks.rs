@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use dunlin_cluster::{Member, Membership};
 use dunlin_core::limits::VIEW_TIMEOUT;
-use dunlin_core::{Environment, HashMap, MonotonicTime, NodeId, Result, format_error};
+use dunlin_core::{Environment, HashMap, MonotonicTime, NodeId, Result, format_error, get_request_identity};
 use dunlin_protocol::{MAX_VIEW_REQUEST_INTERVAL, ShardView, ShardViewRequest, ViewRequest};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -28,14 +28,16 @@ pub(crate) enum CheckClass {
     AllowsStale,
 }
 
+/// The owner, the class and the tenant. One tenant's builds can be slow enough to fail a whole batch.
+type BatchKey = (NodeId, CheckClass, Option<u64>);
 pub(crate) type CheckResult = Result<Arc<ShardView>>;
 type Batch = HashMap<ShardViewRequest, Vec<oneshot::Sender<CheckResult>>>;
 
 pub(crate) struct CheckBatcher {
     environment: Environment,
     membership: Membership,
-    /// By owner. A batch exists exactly while a task is about to send it.
-    batches: Mutex<HashMap<(NodeId, CheckClass), Batch>>,
+    /// A batch exists exactly while a task is about to send it.
+    batches: Mutex<HashMap<BatchKey, Batch>>,
     /// The earliest time of the next request to each owner that has asked for pacing.
     send_times: Mutex<HashMap<NodeId, MonotonicTime>>,
     pub owner_request_count: Counter,
@@ -62,26 +64,21 @@ impl CheckBatcher {
         request: ShardViewRequest,
     ) -> CheckResult {
         let (sender, receiver) = oneshot::channel();
+        let key = (owner.id, class, get_request_identity().map(|identity| identity.tenant));
         let start_batch = || {
-            self.environment.spawn_task(self.clone().send_batch(owner.clone(), class));
+            self.environment.spawn_task(self.clone().send_batch(owner.clone(), key));
             Batch::default()
         };
-        self.batches
-            .lock()
-            .entry((owner.id, class))
-            .or_insert_with(start_batch)
-            .entry(request)
-            .or_default()
-            .push(sender);
+        self.batches.lock().entry(key).or_insert_with(start_batch).entry(request).or_default().push(sender);
         receiver.await.unwrap_or_else(|_| Err(format_error!(Unavailable, "the node has stopped")))
     }
 
-    async fn send_batch(self: Arc<Self>, owner: Arc<Member>, class: CheckClass) {
+    async fn send_batch(self: Arc<Self>, owner: Arc<Member>, key: BatchKey) {
         let send_time = self.send_times.lock().get(&owner.id).copied();
         if let Some(send_time) = send_time {
             self.environment.sleep_until(send_time).await;
         }
-        let batch = self.batches.lock().remove(&(owner.id, class));
+        let batch = self.batches.lock().remove(&key);
         let (shards, mut senders): (Vec<_>, Vec<_>) = batch.into_iter().flatten().unzip();
         let request = ViewRequest { shards };
         self.owner_request_count.inc();

@@ -281,3 +281,17 @@ async fn concurrent_first_searches_load_their_views_once() {
     futures::future::join_all([0, 10, 20, 30].map(search_after)).await;
     assert_eq!(cluster.owner.lock().full_view_count, indexes.len());
 }
+
+#[tokio::test(start_paused = true)]
+async fn view_checks_share_a_request_only_within_a_tenant() {
+    for (tenants, expected_count) in [([1, 1], 1), ([1, 2], 2)] {
+        let cluster = TestCluster::start(1, SearcherConfig::default()).await;
+        let search_as = |(number, tenant)| {
+            let identity = dunlin_core::RequestIdentity { tenant, request_id: number };
+            let search = cluster.client.search(create_call(&[&create_index(number, &[1])]));
+            dunlin_core::run_with_identity(Some(identity), search)
+        };
+        futures::future::try_join_all((0..).zip(tenants).map(search_as)).await.unwrap();
+        assert_eq!(cluster.owner.lock().view_requests.len(), expected_count, "tenants {tenants:?}");
+    }
+}
