@@ -163,16 +163,18 @@ async fn listing_from_before_a_deletion_causes_no_read() {
     (0..3).for_each(|index| cluster.publish_state(index, 0));
     wait_for_rounds(&cluster, 2).await;
     removed_node.usage.upload_final_batches(true).await.unwrap();
-    backend.latency_ms.store(3_000, Ordering::Relaxed);
+    // A longer listing would be hedged.
+    backend.latency_ms.store(20, Ordering::Relaxed);
     let node = &cluster.nodes[2];
-    let collect_and_change_topology = async {
-        node.environment.sleep(Duration::from_millis(300)).await;
-        backend.latency_ms.store(0, Ordering::Relaxed);
-        for _ in 0..3 {
-            node.usage.flush_usage().await.unwrap();
+    // The round of the second flush lists and deletes the object, and that of the third lists none.
+    join_all((0..3).map(async |number| {
+        node.environment.sleep(Duration::from_millis(5) * number).await;
+        if number > 0 {
+            backend.latency_ms.store(0, Ordering::Relaxed);
             (0..3).for_each(|index| cluster.publish_state(index, 0));
         }
-    };
-    tokio::join!(node.usage.flush_usage(), collect_and_change_topology).0.unwrap();
+        node.usage.flush_usage().await.unwrap();
+    }))
+    .await;
     assert_eq!(backend.final_read_count.load(Ordering::Relaxed), 1);
 }
