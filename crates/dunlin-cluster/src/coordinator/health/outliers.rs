@@ -89,7 +89,7 @@ const SIGNALS: [Signal; 5] = [
 ];
 
 /// A machine that loses its CPU in slices of milliseconds passes no limit of `SIGNALS`, but sets the tier's tail latency.
-/// This signal applies to an indexer's smoothed value, once that was an outlier in `PERSISTENT_SAMPLE_COUNT` of 16 samples.
+/// This signal applies to an indexer's smoothed value, once that was an outlier in `PERSISTENT_SAMPLE_COUNT` of 32 samples.
 const PERSISTENT_SIGNAL: Signal = Signal {
     name: "persistent timer lag in seconds",
     cause: EjectionCause::Backlog,
@@ -97,7 +97,8 @@ const PERSISTENT_SIGNAL: Signal = Signal {
     slow_value: 0.004,
     median_ratio: 3.0,
 };
-const PERSISTENT_SAMPLE_COUNT: u32 = 10;
+/// Most episodes of stolen CPU end sooner, and their moves would cost more than their lag.
+const PERSISTENT_SAMPLE_COUNT: u32 = 18;
 /// Above this multiple of the median CPU utilization, an indexer's own load may cause its timer lag.
 const MAX_NORMAL_LOAD_RATIO: f32 = 1.3;
 const TIMER_LAG_SMOOTHING_FACTOR: f32 = 0.5;
@@ -114,7 +115,7 @@ pub struct OutlierHistory {
     /// For the samples whose only outlying signal was the refused fraction.
     refusal_bits: u8,
     /// For `PERSISTENT_SIGNAL`, and its smoothed value.
-    persistent_bits: u16,
+    persistent_bits: u32,
     timer_lag_seconds: f32,
     /// Of the last sample. An outlier in a slow tier is no cause.
     outlier: Option<Outlier>,
@@ -153,7 +154,7 @@ impl OutlierHistory {
         *smoothed_value += TIMER_LAG_SMOOTHING_FACTOR * (value - *smoothed_value);
         let is_outlier =
             has_normal_load && *smoothed_value > signal.slow_value.max(signal.median_ratio * median);
-        self.persistent_bits = self.persistent_bits << 1 | u16::from(is_outlier);
+        self.persistent_bits = self.persistent_bits << 1 | u32::from(is_outlier);
         (is_outlier && self.persistent_bits.count_ones() >= PERSISTENT_SAMPLE_COUNT).then_some((
             signal,
             *smoothed_value,

@@ -447,3 +447,11 @@ fn short_packet_loss_quarantines_a_zone_only_if_the_others_have_the_cpu() {
         assert_eq!(model.state.failed_zone.is_some(), is_quarantined, "{cpu_utilization}, {loss_millis} ms");
     }
 }
+
+#[test]
+fn timer_lag_ejects_an_indexer_only_if_it_outlasts_20_seconds() {
+    let mut model = Model::create_tier(Role::Indexer, 6, 0.3);
+    model.requests[0].delays.timer_lag = Duration::from_millis(10);
+    assert_eq!(model.run_samples(20, 0), 0);
+    assert_eq!(model.run_samples(5, 0), 1);
+}
