@@ -321,7 +321,10 @@ impl Takeover {
         let is_prepared = self.prepared_head.is_some();
         let ObtainedHead { head, etag, committed_state, is_offered } = self.obtain_head().await?;
         self.pages.retain(|object, _| head.pages.contains(object));
-        if !((self.may_fence_owner(&head) || self.is_owner_sealed(&head).await)
+        let is_reachable =
+            |reference: &StreamReference| dunlin_log::is_stream_reachable(&node.store, reference.stream);
+        if !(head.streams.iter().all(is_reachable)
+            && (self.may_fence_owner(&head) || self.is_owner_sealed(&head).await)
             && node.is_assigned(self.shard))
         {
             return fetch_pages(&node.store, &split_history(&node, &head).0, &mut self.pages)

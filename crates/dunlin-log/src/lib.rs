@@ -41,6 +41,7 @@ pub use fencing::{
 };
 pub use format::{LogPayload, LogPosition, LogRecord, is_marker, read_object_payloads};
 pub use metrics::LogMetrics;
+pub use prefixes::is_stream_reachable;
 pub use replay::{RecoveredRecords, ReplayTarget, StreamReplay, list_logged_shards};
 pub use writer::{LogConfig, LogWriter};
 

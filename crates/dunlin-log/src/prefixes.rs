@@ -19,6 +19,16 @@ pub(crate) fn find_avoidable_store(store: &Store, prefix_index: u64) -> Option<u
     }
 }
 
+fn is_store_down(store: &Store, prefix_index: u64) -> bool {
+    find_avoidable_store(store, prefix_index)
+        .is_some_and(|index| store.get_store_silence_duration(index) >= MIN_OUTAGE_DURATION)
+}
+
+/// False while the store of a stripe is down. Sealing the other would only end a writer that may still release its shards.
+pub fn is_stream_reachable(store: &Store, stream: StreamId) -> bool {
+    !layout::list_log_prefix_indexes(stream).into_iter().any(|index| is_store_down(store, index))
+}
+
 /// `failed_store_indexes` starts with the latest failure. As many of them as possible are avoided, in that order.
 /// The prefixes at `slow_indexes` are never used, and those at `failing_indexes` only if there is no other choice.
 pub(crate) fn generate_stream_id(
@@ -30,11 +40,7 @@ pub(crate) fn generate_stream_id(
 ) -> StreamId {
     let random = environment.generate_random_u64();
     let is_fast = |index| !slow_indexes.contains(&index);
-    let is_available = |index| {
-        !failing_indexes.contains(&index)
-            && find_avoidable_store(store, index)
-                .is_none_or(|index| store.get_store_silence_duration(index) < MIN_OUTAGE_DURATION)
-    };
+    let is_available = |index| !failing_indexes.contains(&index) && !is_store_down(store, index);
     let choose_id = |avoided_count: usize| {
         let is_writable = |index| {
             find_avoidable_store(store, index)

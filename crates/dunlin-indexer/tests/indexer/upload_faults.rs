@@ -224,3 +224,20 @@ async fn commit_leaves_a_data_prefix_that_delays_only_uploads() {
     }
     assert!(node.get_metric("background_errors_total") > 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn successor_seals_no_stripe_while_the_store_of_the_other_is_down() {
+    let cluster = Cluster::start(1, 1, create_short_config()).await;
+    let (index, prefix) = (create_index(1, 1), list_used_log_prefixes(&cluster).remove(0));
+    cluster.write_documents(&index, &create_lines(0..10)).await;
+    let successor = cluster.get_node(cluster.start_node_with_stores(Some(prefix.clone())).await);
+    let probe_key = format!("{prefix}probe");
+    successor.backend.set_rule(move |_, key| key.starts_with(&prefix).then_some(Fault::Delay(FOREVER)));
+    successor.store.get_object(&probe_key).await.unwrap_err();
+    // No release is expected of an owner that is no live member.
+    cluster.set_member(0, false);
+    cluster.assign_all_shards(1);
+    let takeover = cluster.environment.run_with_timeout(Duration::from_secs(10), cluster.wait_until_served());
+    takeover.await.expect("the owner has not released its shards");
+    cluster.assert_lines(&index, 10).await;
+}

@@ -8,7 +8,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use dunlin_core::Environment;
 use dunlin_store::{
-    BackendError, BackendResult, ETag, ListPage, MemoryBackend, PutCondition, StoreBackend, StoredObject,
+    BackendError, BackendResult, ETag, KeySelection, ListPage, MemoryBackend, PutCondition, StoreBackend,
+    StoredObject,
 };
 use parking_lot::Mutex;
 
@@ -43,6 +44,8 @@ pub struct FaultBackend {
     upload_rule: Arc<Mutex<UploadRule>>,
     corruption_rule: Arc<Mutex<CorruptionRule>>,
     requests: Arc<Mutex<Vec<(Method, String)>>>,
+    /// The keys under it count as those of a second store.
+    pub second_store_prefix: Option<String>,
 }
 
 impl FaultBackend {
@@ -54,6 +57,7 @@ impl FaultBackend {
             upload_rule: Arc::new(Mutex::new(Box::new(|_, _| Some(Duration::ZERO)))),
             corruption_rule: Arc::new(Mutex::new(Box::new(|_, _| false))),
             requests: Arc::default(),
+            second_store_prefix: None,
         }
     }
 
@@ -112,6 +116,23 @@ impl FaultBackend {
 
 #[async_trait]
 impl StoreBackend for FaultBackend {
+    fn list_endpoints(&self) -> Vec<Arc<dyn StoreBackend>> {
+        self.second_store_prefix
+            .iter()
+            .flat_map(|_| [(); 2])
+            .map(|()| Arc::new(self.get_bucket()) as _)
+            .collect()
+    }
+
+    fn locate_endpoints(&self, keys: KeySelection<'_>) -> Vec<usize> {
+        match (keys, &self.second_store_prefix) {
+            (KeySelection::Key(key) | KeySelection::Prefix(key), Some(prefix)) if key.starts_with(prefix) => {
+                vec![1]
+            }
+            _ => vec![0],
+        }
+    }
+
     async fn get_object(&self, key: &str, range: Option<Range<u64>>) -> BackendResult<StoredObject> {
         self.apply_rule(Method::Get, key).await?;
         let is_corrupted = self.corruption_rule.lock()(key, range.as_ref());

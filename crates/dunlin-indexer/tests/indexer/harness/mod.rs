@@ -25,6 +25,7 @@ pub const SECOND: i64 = 1_000_000_000;
 pub struct TestNode {
     pub host: TestHost,
     pub backend: FaultBackend,
+    pub store: Store,
     pub indexer: Indexer,
     pub environment: Environment,
     pub member: Arc<Member>,
@@ -113,6 +114,11 @@ impl Cluster {
 
     /// Returns the number of the node, whose cache is empty.
     pub async fn start_node(&self) -> usize {
+        self.start_node_with_stores(None).await
+    }
+
+    /// See `FaultBackend::second_store_prefix`.
+    pub async fn start_node_with_stores(&self, second_store_prefix: Option<String>) -> usize {
         let number = self.nodes.lock().len();
         let host = TestHost::new(self.environment.clone());
         let environment = Environment::new(Arc::new(host.clone()))
@@ -122,15 +128,23 @@ impl Cluster {
             Arc::new(Member::new(NodeId(number as u64 + 1), Role::Indexer, server.get_address().clone()));
         let membership = Membership::create_static(&environment, server.get_client(), member.id);
         let slow_bucket = self.bucket.with_latency(self.environment.clone(), LatencyProfile::CLOUD);
-        let backend = FaultBackend::new(self.environment.clone(), slow_bucket);
+        let mut backend = FaultBackend::new(self.environment.clone(), slow_bucket);
+        backend.second_store_prefix = second_store_prefix;
         let store = Store::new(environment.clone(), Arc::new(backend.clone()));
         let cache_config = CacheConfig { memory_bytes: 16 << 20, disk_bytes: 256 << 20 };
         let cache = ByteCache::new(environment.clone(), cache_config, Some(Arc::new(MemoryDisk::new())));
-        let indexer =
-            Indexer::start(&environment, store, cache, membership.clone(), &server, self.config.clone());
+        let indexer = Indexer::start(
+            &environment,
+            store.clone(),
+            cache,
+            membership.clone(),
+            &server,
+            self.config.clone(),
+        );
         self.nodes.lock().push(Arc::new(TestNode {
             host,
             backend,
+            store,
             indexer,
             environment,
             member,
