@@ -15,7 +15,7 @@ the responses waited in the runtime's queue. The searches counted as blocked, wh
 | Small tenants | By recent CPU time | By recent count, which refused a light tenant beside 100 costly ones |
 | Leaves | 512 per core in a lasting overload. Those of gated searches are refused once two per core have waited 1 s. | A delay that ignored scans |
 | Gates | In an overload a search waits 120 ms. A class that takes over 2 s has the last gate. Only a search that lacks a view passes without a permit. | 6 s, and no permit after 6 s without an answer |
-| `TimeoutLimit` | Once a quarter of the searches of some indexes and range time out, only as many run as were answered in the last 3 s. | Nothing: no limit saw a saturated network |
+| `TimeoutLimit` | Once a quarter of the searches of some indexes and range time out, only as many may load committed bytes as were answered in the last 3 s. Repeats count separately. | Nothing: no limit saw a saturated network |
 | Wide searches | After 2 s a search moves to a second account, or keeps its permits. The queue is a gate. | Permits that expired, and a queue of 8 s |
 | Retries | A refusal is final after 100 ms, or if the next node has just refused. A search has 12 restarts in all, and one on an overloaded node. No fallback follows a timeout, except for partial results. | Separate counters |
 

@@ -295,6 +295,7 @@ pub struct Ticket {
     is_heavy: AtomicBool,
     is_bounded: AtomicBool,
     defers_store_reads: AtomicBool,
+    refuses_loads: AtomicBool,
     /// Set by `admit_work`.
     work_class: OnceLock<WorkClass>,
     /// Shared by identical searches and their leaf requests. Different searches rarely have the same.
@@ -540,6 +541,7 @@ impl Scheduler {
             is_heavy: AtomicBool::new(false),
             is_bounded: AtomicBool::new(false),
             defers_store_reads: AtomicBool::new(false),
+            refuses_loads: AtomicBool::new(false),
             work_class: OnceLock::new(),
             search_id: now.0.as_nanos() as u64 ^ state.admission_count.reverse_bits(),
             is_store_waiter: AtomicBool::new(false),
@@ -762,6 +764,15 @@ impl Ticket {
 
     pub fn defers_store_reads(&self) -> bool {
         self.defers_store_reads.load(Ordering::Relaxed)
+    }
+
+    /// Says that the search exceeds its [`crate::TimeoutLimit`], and is refused if it lacks committed bytes.
+    pub fn set_refused_loads(&self, is_refused: bool) {
+        self.refuses_loads.store(is_refused, Ordering::Relaxed);
+    }
+
+    pub fn refuses_loads(&self) -> bool {
+        self.refuses_loads.load(Ordering::Relaxed)
     }
 
     pub fn set_class(&self, class: SearchClass) {

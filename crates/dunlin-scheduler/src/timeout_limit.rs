@@ -1,4 +1,4 @@
-//! Bounds similar searches once they time out, whatever they wait for. See `journal/quick-refusals.md`.
+//! Bounds the similar searches that may load bytes, once they time out. See `journal/quick-refusals.md`.
 //!
 //! The searches in progress are then at most those answered in the last `TARGET_DURATION`, so by Little's law each takes
 //! about that long. While they take less, the limit grows.
@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use dunlin_core::{MonotonicTime, Result, format_error};
+use dunlin_core::MonotonicTime;
 use parking_lot::Mutex;
 
 use crate::OverloadDetector;
@@ -40,21 +40,18 @@ impl State {
 pub struct TimeoutLimit(Mutex<State>);
 
 impl TimeoutLimit {
-    /// Admits at least `min_count` searches at a time. Each needs a call of [`Self::remove_search`].
-    pub fn add_search(&self, min_count: usize, now: MonotonicTime) -> Result<()> {
+    /// Admits at least `min_count` searches at a time. Returns false at the limit, and otherwise [`Self::remove_search`] must follow.
+    pub fn add_search(&self, min_count: usize, now: MonotonicTime) -> bool {
         let state = &mut *self.0.lock();
         state.decay_answer_count(now);
         let (search_count, limit) = (state.search_count, min_count + state.answer_count as usize);
         state.overload.record_capacity(8 * search_count < limit, now);
         if state.overload.is_overloaded(now) && search_count >= limit {
             state.overload.record_refusal(now);
-            return Err(format_error!(
-                Overloaded,
-                "searches of these indexes have lately timed out, and {search_count} are in progress (the limit is {limit})"
-            ));
+            return false;
         }
         state.search_count += 1;
-        Ok(())
+        true
     }
 
     /// `duration` omits waits that fewer searches would not shorten.
@@ -95,8 +92,8 @@ mod tests {
             let now = MonotonicTime(step_duration * step);
             if step % get_interval(step) == 0 {
                 match limit.add_search(2, now) {
-                    Ok(()) => running.push((step, 0.0)),
-                    Err(_) => outcomes.push((step, Outcome::Refused)),
+                    true => running.push((step, 0.0)),
+                    false => outcomes.push((step, Outcome::Refused)),
                 }
             }
             let share = 0.2 / running.len() as f64;

@@ -91,6 +91,8 @@ pub(crate) struct RequestHeader {
     pub is_hedge: bool,
     /// See `Ticket::set_deferred_store_reads`.
     pub defers_store_reads: bool,
+    /// See `Ticket::set_refused_loads`.
+    pub refuses_loads: bool,
     /// Until the search's deadline, when the request was created.
     pub remaining_time: Duration,
     pub max_source_bytes: Option<usize>,

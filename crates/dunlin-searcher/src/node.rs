@@ -61,8 +61,8 @@ pub(crate) struct SearcherNode {
     pub background_loads: Arc<Semaphore>,
     /// By index and tenant, so that one tenant's overload makes no other wait.
     pub fan_outs: BoundedCache<(IndexUuid, u64), Arc<FanOut>>,
-    /// By tenant, routing key and the magnitude of the time range.
-    pub timeout_limits: BoundedCache<(u64, u64, u32), Arc<TimeoutLimit>>,
+    /// By tenant, routing key, the magnitude of the time range, and whether the searches are repeats.
+    pub timeout_limits: BoundedCache<(u64, u64, u32, bool), Arc<TimeoutLimit>>,
     /// By shard and a hash of a set's indexes on it.
     pub set_first_values: BoundedCache<(ShardId, u64), Arc<SetFirstValues>>,
     /// By the same key, the partition that has last searched the shard, if that depends on its owner.

@@ -112,6 +112,7 @@ impl SearcherNode {
             is_bounded: ticket.is_bounded(),
             is_hedge: false,
             defers_store_reads: ticket.defers_store_reads(),
+            refuses_loads: ticket.refuses_loads(),
             remaining_time: deadline - self.environment.get_monotonic_time(),
             max_source_bytes: ticket.limits.max_source_bytes,
             failed_prefixes: ticket.get_failed_prefixes(),
@@ -122,6 +123,7 @@ impl SearcherNode {
         let ticket = self.scheduler.admit_leaf_request(header.tenant, header.priority)?;
         ticket.set_class(header.class);
         ticket.set_bounded(header.is_bounded);
+        ticket.set_refused_loads(header.refuses_loads);
         ticket.set_deferred_store_reads(header.defers_store_reads);
         Ok(ticket
             .with_hedge(header.is_hedge)

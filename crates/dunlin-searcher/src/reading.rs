@@ -352,10 +352,19 @@ impl SegmentReads {
         }
         let reads = Vec::from_iter(jobs.iter().flat_map(SegmentJob::list_missing_reads));
         let round = async {
-            let error = tokio::select! {
-                biased;
-                permit = self.load_missing_chunks(ticket, jobs, byte_count, cause, needs_chunks) => return permit,
-                Err(error) = self.admit_long_round(ticket, &reads) => error,
+            let lacks_committed_bytes =
+                |job: &SegmentJob| job.source.location != SegmentLocation::Fresh && !self.is_on_disk(job);
+            let error = if ticket.refuses_loads() && jobs.iter().any(lacks_committed_bytes) {
+                format_error!(
+                    Overloaded,
+                    "the search needs uncached data, and too many like it are in progress after others timed out"
+                )
+            } else {
+                tokio::select! {
+                    biased;
+                    permit = self.load_missing_chunks(ticket, jobs, byte_count, cause, needs_chunks) => return permit,
+                    Err(error) = self.admit_long_round(ticket, &reads) => error,
+                }
             };
             for job in jobs {
                 job.clear_missing_chunks();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use dunlin_cluster::Role;
 use dunlin_core::{Error, ErrorKind, NodeId, Result, Timestamp, format_error, hash_tenant};
 use dunlin_protocol::declare_rpc;
-use dunlin_scheduler::{FIXED_COST, TimeoutLimit};
+use dunlin_scheduler::{FIXED_COST, SearchPriority, Ticket, TimeoutLimit};
 use dunlin_views::Resolved;
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, BoxFuture, join_all};
@@ -159,11 +159,10 @@ impl SearcherNode {
             abort_handle,
         });
         // An async search may run for minutes.
-        let timeout_limit = options
-            .progress_receiver
-            .is_none()
-            .then(|| self.pass_timeout_limit(tenant, routing_key, range_age))
-            .transpose()?;
+        let timeout_limit = match options.progress_receiver {
+            None => self.apply_timeout_limit(&task.ticket, routing_key, range_age)?,
+            Some(_) => None,
+        };
         self.tasks.lock().insert(task.number, task.clone());
         let mut registration =
             TaskRegistration { node: self, task, outcome: "abandoned", is_refused: false, timeout_limit };
@@ -221,17 +220,21 @@ impl SearcherNode {
         result
     }
 
-    /// Adds a search to the limit of those like it. `range_age` is the time since the start of its range.
-    fn pass_timeout_limit(
+    /// Returns the limit that counts the search of `ticket`, or refuses its loads. `range_age` is the time since the start of
+    /// its range.
+    fn apply_timeout_limit(
         &self,
-        tenant: u64,
+        ticket: &Ticket,
         routing_key: u64,
         range_age: Timestamp,
-    ) -> Result<Arc<TimeoutLimit>> {
-        let key = (tenant, routing_key, range_age.max(1).ilog(4));
+    ) -> Result<Option<Arc<TimeoutLimit>>> {
+        let is_repeat = ticket.priority >= SearchPriority::CheapRepeat;
+        let key = (ticket.get_tenant(), routing_key, range_age.max(1).ilog(4), is_repeat);
         let limit = self.timeout_limits.get_or_insert_with(&key, || Result::<_>::Ok(Arc::default()))?;
         let min_count = self.environment.get_core_count().max(MIN_LIMITED_SEARCH_COUNT);
-        limit.add_search(min_count, self.environment.get_monotonic_time()).map(|()| limit)
+        let is_added = limit.add_search(min_count, self.environment.get_monotonic_time());
+        ticket.set_refused_loads(!is_added);
+        Ok(is_added.then_some(limit))
     }
 
     pub(crate) fn serve_tasks_request(&self, request: &TasksRequest) -> Vec<TaskDescription> {

@@ -113,7 +113,7 @@ impl RootSearch<'_> {
             is_answered: false,
         };
         let record_refusal = |error: &dunlin_core::Error| {
-            if error.kind == ErrorKind::Overloaded {
+            if error.kind == ErrorKind::Overloaded && !ticket.refuses_loads() {
                 fan_out.record_replica_refusal(fan_out_request, environment.get_monotonic_time());
             }
         };

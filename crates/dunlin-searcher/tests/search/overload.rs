@@ -27,6 +27,8 @@ const FIELD_COUNT: u64 = 400;
 pub struct ReadLimit {
     environment: Environment,
     refill_time: Mutex<MonotonicTime>,
+    /// Added to each read.
+    delay: Mutex<Duration>,
 }
 
 pub struct ThrottledBackend {
@@ -45,6 +47,8 @@ impl StoreBackend for ThrottledBackend {
             }
             *refill_time = (*refill_time).max(now) + READ_INTERVAL;
         }
+        let delay = *self.limit.delay.lock();
+        self.limit.environment.sleep(delay).await;
         self.backend.get_object(key, range).await
     }
 
@@ -70,8 +74,11 @@ async fn start_throttled_cluster(
         (TestCluster::start(0, SearcherConfig::default()).await, create_index(1, &[1]));
     cluster.cache_bytes = cache_bytes;
     let environment = cluster.environment.clone();
-    cluster.read_limit =
-        Some(Arc::new(ReadLimit { environment: environment.clone(), refill_time: Mutex::default() }));
+    cluster.read_limit = Some(Arc::new(ReadLimit {
+        environment: environment.clone(),
+        refill_time: Mutex::default(),
+        delay: Mutex::default(),
+    }));
     cluster.add_searchers(searcher_count).await;
     cluster.assign_to_all_searchers(&index);
     cluster.sleep_millis(30_000).await;
@@ -129,4 +136,25 @@ async fn identical_searches_do_not_repeat_the_reads_that_a_small_cache_has_evict
     // The columns have 4 MB, so the rounds of 16 searches fit in a core's pinned bytes.
     let byte_count = cluster.sum_statuses(|status| status.bytes_from_store);
     assert!((3 << 20..8 << 20).contains(&byte_count), "{byte_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_that_time_out_on_a_slow_store_refuse_no_cached_search() {
+    let (cluster, index) = &start_throttled_cluster((1, 64 << 20), 0).await;
+    let search_field = async |field_number: u64, number: u64| {
+        cluster.sleep_millis(500 * number).await;
+        let mut call = create_call(&[index]);
+        let pattern = Predicate::Wildcard { pattern: format!("*{number}*"), case_mode: CaseMode::Sensitive };
+        (call.request.size, call.request.query) =
+            (0, Query::from_predicate(format!("field{field_number}"), pattern));
+        let result = cluster.environment.run_with_timeout(CLIENT_TIMEOUT, cluster.client.search(call)).await;
+        result.map(|result| result.is_ok())
+    };
+    assert_eq!(search_field(0, 0).await, Some(true));
+    *cluster.read_limit.as_ref().unwrap().delay.lock() = Duration::from_secs(30);
+    let cold_searches = join_all((1..60).map(|number| search_field(6 * number, number)));
+    let (cached, cold) =
+        futures::join!(join_all((1..60).map(|number| search_field(0, number))), cold_searches);
+    assert_eq!(cached, [Some(true); 59]);
+    assert!(cold.contains(&None) && cold.contains(&Some(false)), "{cold:?}");
 }
