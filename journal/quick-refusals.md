@@ -40,11 +40,11 @@ Wildcard searches on two searchers, in an open loop for 22 s with a 10 s timeout
 | The same | 10 | 27; 0 | 7.0; 3.4 |
 | 0.15 s, four shards | 2.5 | 25; 0 | 3.8; 0.6 |
 | 7 ms, each of one of 100 indexes | 2.5 | 5; 0 | 2.6; 0.4 |
-| 80 ms, 2,000 indexes | 2.5 | 0; 0 | 9.3; 1.9 |
+| 80 ms, 2,000 indexes | 2.5 | 0; 0 | 9.3; 3.1 |
 
 A simulated tier that is bound by its links, with seeds 1 and 2: `dunlin-sim load --services 1 --indexers 3 --first-index-shards 8 --modelled-indexer-line-rate 1000 --searchers 4 --surge-factor 1
 --search-rate 100 --line-rate 200 --bulk-rate 5 --time-scale 0.15 --preload-lines 1200000 --memory-cache-mb 1 --megabytes-per-second 3`. Its searches of the last hour got 1,380 and 1,590 answers before,
-and 2,650 and 2,310 after. Timeouts fell from 321 and 180 to 76 and 109. The answers still come in waves of about 20 s.
+and 2,540 and 2,790 after. Timeouts fell from 321 and 180 to 49 and 93. Seeds 3 and 4, run only afterwards, had 1,320 and 2,010 answers, with 224 and 163 timeouts.
 
 `measure_autoscaling.py` with two one-core nodes, for 30 s of surge on five cores:
 
@@ -70,3 +70,5 @@ The earlier figure of 38% came from a blocking `connect`, which stopped the whol
 ## What remains
 
 An overload is recognized after 2.5 to 4 s. Searches that arrive until then queue in gates or in the client, and their refusals are late.
+At ten times the rate of 1 s searches of eight indexes, 19 of those timed out. A gradual ramp to 1.4 times the capacity had 48 timeouts beside 15,539 refusals.
+The indexers' signal is unchanged, and so is the growth of a new index far above one shard.

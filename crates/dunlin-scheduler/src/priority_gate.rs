@@ -205,6 +205,24 @@ mod tests {
         assert!(served_count >= 20, "{served_count} of 75");
     }
 
+    /// Expected failure: see `journal/quick-refusals.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a refusal took")]
+    async fn refusals_at_the_start_of_an_overload_are_quick() {
+        let environment = &Environment::create_seeded(0);
+        let gate = &PriorityGate::new(environment, 1);
+        let run_search = async |number: u32| {
+            environment.sleep(Duration::from_millis(10) * number).await;
+            let start_time = environment.get_monotonic_time();
+            let Some(permit) = gate.enqueue_search(SearchPriority::default(), 1, true) else { return };
+            let permit = permit.wait_for_grant(Duration::from_secs(6)).await;
+            let wait = environment.get_monotonic_time() - start_time;
+            assert!(permit.is_some() || wait.as_millis() < 250, "a refusal took {wait:?}");
+            environment.sleep(Duration::from_millis(100)).await;
+        };
+        join_all((0..1_000).map(run_search)).await;
+    }
+
     #[tokio::test(start_paused = true)]
     async fn periodic_bursts_do_not_extend_an_overload() {
         let environment = &Environment::create_seeded(0);
