@@ -10,6 +10,6 @@
 
 - **Found by** that script's control, in CI and in two of four later runs: the other tenant's search of one index took 6.4 s, or got 503 after 8 s.
 - **Cause.** Checks that reached a searcher in the same instant shared a request, which the owner answers when its slowest build has ended.
-- **Fix.** Each tenant has its own batches.
+- **Fix.** Each tenant has its own batches. In five runs that search then took at most 0.15 s.
 - **Cost.** An owner that asks for pacing gets one request per interval from each tenant on a searcher, instead of one in all.
 - **Test.** `view_checks_share_a_request_only_within_a_tenant`.
