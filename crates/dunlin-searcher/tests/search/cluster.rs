@@ -347,8 +347,13 @@ impl TestCluster {
 
     /// Moves the fresh `segment` from its owner to the store.
     pub async fn commit_segment(&self, index: &IndexMetadata, segment: SegmentId) {
-        self.publish_segment(index, segment, Timestamp::MIN, Residence::StoreOnly, &[]).await;
-        self.owner.lock().cached_segments.remove(&segment);
+        let bytes = self.owner.lock().cached_segments.remove(&segment).unwrap();
+        self.store.put_object(&get_object_key(segment), vec![bytes]).await.unwrap();
+        let object = ObjectId { epoch: segment.epoch, number: segment.number };
+        self.owner.lock().shards.entry(segment.shard).or_default().update_segments(index.uuid, |segments| {
+            Arc::make_mut(segments.get_mut(&segment).unwrap()).location =
+                SegmentLocation::Committed { object, offset: 0 };
+        });
     }
 
     /// Deletes the newest live error of `segment`.

@@ -7,6 +7,7 @@ use dunlin_cluster::ReplicaState::{Draining, Loading, Serving, Standby};
 use dunlin_core::Timestamp;
 use dunlin_protocol::IndexMetadata;
 use dunlin_searcher::SearcherConfig;
+use dunlin_store::LatencyProfile;
 
 use crate::cluster::*;
 
@@ -136,9 +137,9 @@ async fn standby_keeps_its_columns_while_its_cache_turns_over() {
 
 #[tokio::test(start_paused = true)]
 async fn standby_with_a_disk_leaves_the_memory_to_the_units_that_its_searcher_serves() {
-    let config = SearcherConfig { max_local_rows_per_core: 1_000_000, ..SearcherConfig::default() };
+    let config = SearcherConfig { min_distributed_segment_rows: u32::MAX, ..SearcherConfig::default() };
     let mut cluster = TestCluster::start(0, config).await;
-    (cluster.cache_bytes, cluster.disk_cache_bytes) = (2 << 20, 1 << 30);
+    (cluster.cache_bytes, cluster.disk_cache_bytes) = (3 << 20, 1 << 30);
     cluster.add_searchers(2).await;
     let indexes = [1, 2, 3, 4, 5].map(|number| create_index(number, &[1]));
     cluster.next_timestamp = cluster.environment.get_wall_time() - 50 * MINUTE;
@@ -178,5 +179,36 @@ async fn standby_in_another_zone_is_warm_when_the_serving_zone_is_lost() {
         let (response, duration) = cluster.measure(cluster.client.search(call)).await;
         assert_eq!(response.unwrap().result.total.unwrap().value, cluster.compute_answer(&[&index]).0);
         assert_eq!(duration < STORE_LATENCY, is_warm, "{duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn home_warms_more_slowly_while_the_store_is_slow() {
+    for (latency_millis, is_slowed) in [(300, false), (600, true)] {
+        let config = SearcherConfig { max_local_rows_per_core: 1_000_000, ..SearcherConfig::default() };
+        let (mut cluster, index) = (TestCluster::start(0, config).await, create_index(1, &[1]));
+        let latency = Duration::from_millis(latency_millis);
+        cluster.store_latency = LatencyProfile {
+            minimum: latency,
+            maximum: latency,
+            stall_probability: 0.0,
+            stall: Duration::ZERO,
+        };
+        cluster.add_searchers(1).await;
+        cluster.next_timestamp = cluster.environment.get_wall_time() - 55 * MINUTE;
+        for _ in 0..20 {
+            cluster.add_segment(&index, 1, 50_000, Residence::StoreOnly).await;
+        }
+        let mut call = create_call(&[&index]);
+        call.request.size = 0;
+        cluster.client.search(call).await.unwrap();
+        let mut byte_counts = Vec::new();
+        for _ in 0..120 {
+            cluster.sleep_millis(latency_millis).await;
+            byte_counts.push(cluster.sum_statuses(|status| status.bytes_from_store));
+        }
+        let round_count = byte_counts.partition_point(|byte_count| *byte_count < byte_counts[119]);
+        assert!(byte_counts[119] > 10 << 20 && round_count < 100, "{byte_counts:?}");
+        assert_eq!(round_count > 4, is_slowed, "{round_count} round trips");
     }
 }
