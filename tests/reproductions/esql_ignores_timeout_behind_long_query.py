@@ -16,7 +16,7 @@ from queries_support import SearchClient
 
 # `timeout=1s`, and the 0.7 s that a wait may add.
 MAX_DURATION_SECONDS = 1.7
-LONG_QUERY_TIMEOUT_SECONDS = 15
+LONG_QUERY_TIMEOUT_SECONDS = 5
 SHORT_QUERIES = [
     'FROM small | WHERE level LIKE "E*" | STATS COUNT(*)',
     "FROM small | STATS errors = COUNT(*) | EVAL rate = errors / 60.0",

@@ -405,13 +405,8 @@ impl Takeover {
         })??;
         approve_stream(&node, self.log.get_stream_id()).await?;
         let swap_time = node.get_time();
-        let mut head = Head {
-            swap_count: head.swap_count + 1,
-            writer: node.membership.get_node_id(),
-            epoch,
-            predates_first_values: false,
-            ..head
-        };
+        let mut head =
+            Head { swap_count: head.swap_count + 1, writer: node.membership.get_node_id(), epoch, ..head };
         head.ownership_lease = head.ownership_lease.max(OWNERSHIP_LEASE);
         head.streams.push(StreamReference {
             stream: self.log.get_stream_id(),
@@ -493,7 +488,12 @@ fn restore_state(
         let checkpoint = AppliedCheckpoint::new(stored.decode(head.shard)?, &node.checkpoint_bytes);
         state.restore_checkpoint(&checkpoint, &stored.live_positions, now);
     }
+    let mut unsampled_epoch = head.unsampled_epoch;
     for (record_epoch, record, payload, metadata_length) in decode_records(head, records)? {
+        // An index that a later epoch created gets its first values from its rows.
+        if unsampled_epoch.take_if(|epoch| *epoch < record_epoch).is_some() {
+            state.request_all_samples();
+        }
         let payload = payload.decompress()?;
         let overhead: usize =
             record.writes.iter().map(|writes| INDEX_WRITES_BYTES + writes.rows.len() * OPERATION_BYTES).sum();
@@ -502,7 +502,7 @@ fn restore_state(
             UncommittedRecord::new(&record, None, reservation, 0, node.environment.get_memory_budget());
         state.apply_record(record, &payload, record_epoch, uncommitted, now);
     }
-    if head.predates_first_values {
+    if unsampled_epoch.is_some() {
         state.request_all_samples();
     }
     state.advance_views(state.applied_sequence, now, Vec::new());

@@ -63,19 +63,27 @@ pub(crate) struct Head {
     /// The last epoch with a head before version 4, or 0. Its owners returned the newest of an id's rows.
     #[serde(skip)]
     pub pre_upgrade_epoch: Epoch,
-    /// It was read in a version before 7, so no index of its log has first values either.
+    /// The last epoch with a head before version 7, until the next commit. No index of its log has first values.
     #[serde(skip)]
-    pub predates_first_values: bool,
+    pub unsampled_epoch: Option<Epoch>,
+}
+
+/// The last member of a head's record, or `None` if the record ends before it.
+struct TrailingEpoch(Option<Epoch>);
+
+impl<'de> Deserialize<'de> for TrailingEpoch {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(Epoch::deserialize(deserializer).ok()))
+    }
 }
 
 impl Head {
     pub(crate) fn encode(&self) -> Result<Bytes> {
-        let record = HEAD_FORMAT.encode_record(&(
-            self,
-            self.ownership_lease,
-            &self.arrival_history,
-            self.pre_upgrade_epoch,
-        ))?;
+        let members = (self, self.ownership_lease, &self.arrival_history, self.pre_upgrade_epoch);
+        let record = match self.unsampled_epoch {
+            Some(epoch) => HEAD_FORMAT.encode_record(&(members, epoch))?,
+            None => HEAD_FORMAT.encode_record(&members)?,
+        };
         Ok(add_redundancy(self.shard, record).into())
     }
 
@@ -84,12 +92,18 @@ impl Head {
         let Some(bytes) = bytes else { return Ok(Self { shard, ..Self::default() }) };
         let (key, (bytes, _)) = (layout::format_head_key(shard), select_record(shard, bytes));
         let mut head = match HEAD_FORMAT.decode_compatible_record(5, bytes) {
-            Ok((head, ownership_lease, arrival_history, pre_upgrade_epoch)) => {
-                Self { ownership_lease, arrival_history, pre_upgrade_epoch, ..head }
-            }
+            Ok((
+                head,
+                ownership_lease,
+                arrival_history,
+                pre_upgrade_epoch,
+                TrailingEpoch(unsampled_epoch),
+            )) => Self { ownership_lease, arrival_history, pre_upgrade_epoch, unsampled_epoch, ..head },
             Err(error) => decode_earlier_head(bytes).ok_or_else(|| error.add_context(&key))?,
         };
-        head.predates_first_values = matches!(bytes, [_, _, _, _, 0..7, 0, ..]);
+        if matches!(bytes, [_, _, _, _, 0..7, 0, ..]) {
+            head.unsampled_epoch = Some(head.epoch);
+        }
         if head.shard != shard {
             return Err(format_error!(Corrupt, "{key} holds the head of shard {}", head.shard));
         }
@@ -129,6 +143,17 @@ pub(crate) async fn read_each_head(store: &Store) -> Result<Vec<Result<Head>>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn claim_keeps_the_epoch_whose_log_has_no_first_values() {
+        let head = Head { epoch: Epoch(3), ..Head::default() };
+        let members = (&head, head.ownership_lease, &head.arrival_history, head.pre_upgrade_epoch);
+        let version_6 = RecordFormat { version: 6, ..HEAD_FORMAT }.encode_record(&members).unwrap();
+        let decode = |bytes: Bytes| Head::decode(head.shard, Some(&bytes)).unwrap();
+        let claim = Head { epoch: Epoch(4), ..decode(version_6.into()) };
+        assert_eq!(decode(claim.encode().unwrap()).unsampled_epoch, Some(Epoch(3)));
+        assert_eq!(decode(head.encode().unwrap()).unsampled_epoch, None);
+    }
 
     #[test]
     fn decodes_the_ownership_lease_of_every_version() {

@@ -380,7 +380,7 @@ impl Shard {
         let arrival_history = self.state.lock().arrival_history.clone();
         let pre_upgrade_epoch = self.state.lock().pre_upgrade_epoch;
         let head = Head {
-            predates_first_values: false,
+            unsampled_epoch: None,
             shard: self.id,
             swap_count: committer.swap_count + 1,
             ownership_lease: dunlin_core::limits::OWNERSHIP_LEASE,
