@@ -752,6 +752,12 @@ def test_esql_chart_shows_measures_and_gaps(secured: SecuredCluster, page: Page)
         ("", "lines 1", 2),
         ("STATS COUNT(*) BY http.status, BUCKET(@timestamp, 1 minute)", "200 1", 2),
         (
+            'WHERE service == "a" | STATS n = COUNT(*) BY BUCKET(@timestamp, 400, NOW() - 6 hours, NOW())',
+            "n 1",
+            2,
+        ),
+        ("STATS n = COUNT(*) BY BUCKET(@timestamp, 15, NOW() - 6 hours, NOW())", "n 2", 1),
+        (
             'WHERE service == "a" | EVAL t = DATE_TRUNC(1 minute, @timestamp) | stats n = count(*) by t',
             "n 1",
             2,
@@ -876,3 +882,67 @@ def test_counts_the_levels_of_python(secured: SecuredCluster, page: Page) -> Non
     open_view(secured, page, index="python")
     expect(page.locator(".bar", has_text="4 lines, 2 errors").locator("rect")).to_have_count(3)
     expect(page.locator(".level.error")).to_have_text(["CRITICAL", "ERROR"])
+
+
+def test_tail_polls_with_one_search_and_reports_no_current_line_as_future(
+    secured: SecuredCluster, page: Page
+) -> None:
+    search_count = 0
+
+    def write_before_search(route: Route) -> None:
+        nonlocal search_count
+        search_count += 1
+        secured.write_lines("current", [{"message": "current"}])
+        route.continue_()
+
+    secured.write_lines("current", [{"@timestamp": format_past_time(-3600), "message": "ahead"}])
+    page.clock.install()
+    open_view(secured, page, index="current")
+    # The second poll never starts.
+    page.clock.pause_at(datetime.now(UTC) + timedelta(seconds=10))
+    page.route("**/_search?*", write_before_search)
+    page.locator("#live").click()
+    expect(page.locator(".gap")).to_contain_text("in the future")
+    assert page.locator(".message").all_text_contents() == ["ahead", "current"]
+    assert search_count == 1
+
+
+def test_histogram_bar_keeps_now_of_the_query(secured: SecuredCluster, page: Page) -> None:
+    secured.create_index("bar", {"sent": {"type": "date"}})
+    timestamp = format_past_time(1800)
+    secured.write_lines("bar", [{"@timestamp": timestamp, "sent": format_past_time(60)}])
+    open_view(secured, page, index="bar", q="sent:<=now")
+    secured.write_lines("bar", [{"@timestamp": timestamp, "sent": format_past_time(-0.001)}])
+    with page.expect_response("**/_search?*") as response:
+        page.locator(".bar", has_text="1 lines").click(force=True)
+    assert response.value.json()["hits"]["total"]["value"] == 1
+
+
+@pytest.mark.parametrize(
+    ("log_type", "ages"),
+    [
+        ("binary", [60]),
+        ("geo_point", [60]),
+        ("flattened", [60]),
+        ("keyword", [60, 70]),
+        ("keyword", [60, 5000]),
+        ("keyword", [-600, 5000]),
+        ("keyword", [-600, 60]),
+        pytest.param(
+            "keyword", [-600, 60, 5000], marks=pytest.mark.xfail(strict=True, raises=AssertionError)
+        ),
+    ],
+)
+def test_pattern_counts_lines_under_rare_mappings(
+    secured: SecuredCluster, page: Page, log_type: str, ages: list[int]
+) -> None:
+    secured.administrator.delete(f"{secured.url}/rare")
+    alias = {"type": "alias", "path": "time"}
+    secured.create_index("rare", {"time": {"type": "date"}, "@timestamp": alias, "log": {"type": log_type}})
+    times = [format_past_time(60), [format_past_time(age) for age in ages]]
+    secured.write_lines("rare", ({"time": time, "message": "job"} for time in times))
+    open_view(secured, page, view="patterns", index="rare")
+    count = int(list_table_cells(page)[1])
+    with page.expect_response("**/_search?*") as response:
+        page.get_by_role("link", name="job").click()
+    assert response.value.json()["hits"]["total"]["value"] == count

@@ -114,6 +114,9 @@ export async function fetchJson(path, signal, body, method = body ? "POST" : "GE
   const result = isJson ? JSON.parse(text, preserveLargeInteger) : undefined;
   signal.throwIfAborted();
   if (result?.hits?.hits?.length) attachSourceTexts(result.hits.hits, text, ["hits", "hits"]);
+  const futureHits = result?.aggregations?.future?.newest.hits.hits;
+  if (futureHits?.length)
+    attachSourceTexts(futureHits, text, ["aggregations", "future", "newest", "hits", "hits"]);
   for (const key of ["before", "after"])
     if (result?.[key]?.length) attachSourceTexts(result[key], text, [key]);
   if (result?.columns) result.warnings = parseWarnings(response.headers.get("Warning") ?? "");

@@ -1,6 +1,7 @@
 // Runs an ES|QL query on the lines that the form selects, and shows its table and a chart.
 
 import { createSourceCommand, createTable, fetchTable, showAnalysis } from "./analysis.js";
+import { fetchJson } from "./api.js";
 import { createElement, getElement, getInput } from "./dom.js";
 import { createChart, isNumeric } from "./esql_chart.js";
 import { findColumnRoles, findRowLimit, findSourceIndex, hasTimeCondition } from "./esql_syntax.js";
@@ -8,6 +9,8 @@ import { formatCell, formatCount } from "./format.js";
 import { listHints } from "./hints.js";
 import { fetchFields, parseTime } from "./search.js";
 
+/** @import { Table } from "./analysis.js" */
+/** @import { ColumnRole } from "./esql_syntax.js" */
 /** @import { State } from "./state.js" */
 
 const MAX_BUCKET_COUNT = 2000;
@@ -46,6 +49,28 @@ function createCell(value, isMeasure) {
 }
 
 /**
+ * Sets `intervalMs` of each date column whose `BUCKET` takes a count, to the length of the bucket before a row's.
+ * @param {Table} table
+ * @param {Map<string, ColumnRole>} roles
+ * @param {State} state
+ * @param {AbortSignal} signal
+ */
+async function loadBucketIntervals({ columns, values }, roles, state, signal) {
+  for (const [index, { name, type }] of columns.entries()) {
+    const role = roles.get(name);
+    const time = values.map((row) => Date.parse(row[index])).find(Number.isFinite);
+    if (!role?.bucketArguments || !type.startsWith("date") || time === undefined) continue;
+    const query = `ROW time = TO_DATETIME("${new Date(time - 1).toISOString()}")
+      | STATS BY BUCKET(time, ${role.bucketArguments})`;
+    // After a failure, the chart joins no buckets.
+    role.intervalMs = await fetchJson("/_query", signal, { query, now: state.nowMs }).then(
+      (result) => time - Date.parse(result.values[0][0]),
+      () => 1,
+    );
+  }
+}
+
+/**
  * The hints about the form.
  * @param {State} state With absolute times.
  * @param {number} rowCount
@@ -77,8 +102,9 @@ export function showEsql(state, viewSignal) {
     const table = await fetchTable(esql, pinnedState, signal);
     const { columns, values, took, warnings } = table;
     const hints = [...warnings, ...(await listFormHints(pinnedState, values.length, signal))];
-    signal.throwIfAborted();
     const roles = findColumnRoles(esql);
+    await loadBucketIntervals(table, roles, pinnedState, signal);
+    signal.throwIfAborted();
     const isTimeSeries = columns.some(
       ({ name, type }) => type.startsWith("date") && roles.get(name)?.role === "key",
     );

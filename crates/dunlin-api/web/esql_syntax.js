@@ -1,6 +1,11 @@
 // Reads from the text of an ES|QL query what its result does not tell: its indexes, and the role of each column.
 
-/** @typedef {{role: "measure" | "key" | "derived key", intervalMs?: number}} ColumnRole `intervalMs` is a bucket's length. */
+/**
+ * @typedef {object} ColumnRole
+ * @property {"measure" | "key" | "derived key"} role
+ * @property {number} [intervalMs] A bucket's length.
+ * @property {string} [bucketArguments] The count, start and end from which `BUCKET` computes that length.
+ */
 
 /** A string, a quoted name, a comment, a word, or any other character. Joined, they are the whole text. */
 const TOKEN = /""".*?"{3,5}|"(?:\\.|[^"\\])*"|(?:`[^`]*`)+|\/\/[^\n]*|\/\*.*?\*\/|[\w@.]+|[=!<>]=|./gs;
@@ -59,12 +64,27 @@ function listAssignments(tokens) {
   });
 }
 
-/** @param {string[]} expression */
-function findIntervalMs(expression) {
+/**
+ * @param {string[]} expression
+ * @returns {Omit<ColumnRole, "role"> | undefined}
+ */
+function findInterval(expression) {
   const text = expression.join("").trim();
+  const operands = splitTokens(
+    expression.slice(expression.indexOf("(") + 1, expression.lastIndexOf(")")),
+    ",",
+  );
+  if (/^BUCKET\s*\(/i.test(text) && operands.length === 4) {
+    return {
+      bucketArguments: operands
+        .slice(1)
+        .map((tokens) => tokens.join(""))
+        .join(),
+    };
+  }
   const [, count, unit = ""] = /^(?:BUCKET\s*\(.*,|DATE_TRUNC\s*\()\s*"?(\d+)\s*([a-z]+)/is.exec(text) ?? [];
   const unitMs = UNITS.find(([pattern]) => pattern.test(unit))?.[1];
-  return unitMs && Number(count) * unitMs;
+  return unitMs ? { intervalMs: Number(count) * unitMs } : undefined;
 }
 
 /**
@@ -107,16 +127,15 @@ export function findColumnRoles(query) {
   /** @type {Map<string, ColumnRole>} */
   let roles = new Map();
   let isGrouped = false;
-  /** @type {(expression: string[]) => number | undefined} */
-  const resolveIntervalMs = (expression) =>
-    findIntervalMs(expression) ?? roles.get(readName(expression))?.intervalMs;
+  /** @param {string[]} expression */
+  const resolveInterval = (expression) => findInterval(expression) ?? roles.get(readName(expression));
   for (const { name: command, operands } of listCommands(query)) {
     if (command === "STATS") {
       const [measures, keys = []] = splitTokens(operands, "BY").map(listAssignments);
       /** @type {Map<string, ColumnRole>} */
       const groupRoles = new Map(measures.map(({ name }) => [name, { role: "measure" }]));
       for (const { name, expression } of keys) {
-        groupRoles.set(name, { role: "key", intervalMs: resolveIntervalMs(expression) });
+        groupRoles.set(name, { ...resolveInterval(expression), role: "key" });
       }
       [roles, isGrouped] = [groupRoles, true];
     } else if (command === "INLINE") {
@@ -126,7 +145,7 @@ export function findColumnRoles(query) {
       for (const { name, expression } of listAssignments(operands)) {
         const isMeasure = expression.some((token) => roles.get(readName([token]))?.role === "measure");
         const role = isMeasure ? "measure" : roles.get(name)?.role === "key" ? "key" : "derived key";
-        roles.set(name, { role, intervalMs: resolveIntervalMs(expression) });
+        roles.set(name, { ...resolveInterval(expression), role });
       }
     } else if (command === "RENAME") {
       for (const item of splitTokens(operands, ",")) {

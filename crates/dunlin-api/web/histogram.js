@@ -16,7 +16,8 @@ const HEIGHT = 150;
 /**
  * @param {Bucket[]} buckets
  * @param {number} intervalMs
- * @param {{from: number, to: number}} range The counted times, which can cover a part of the first and last bucket.
+ * @param {{from: number, to: number, nowMs?: number}} range The counted times, which can cover a part of the first and
+ *   last bucket, and the value of `now` in the query.
  * @param {boolean} hasErrorCounts Whether every level field was aggregated.
  * @param {Series[]} [split] The most frequent values of the field that splits the bars.
  */
@@ -94,7 +95,7 @@ export function renderHistogram(buckets, intervalMs, range, hasErrorCounts, spli
     svg.onpointercancel = endSelection;
     svg.onpointerup = (event) => {
       endSelection();
-      updateState({ ...extendSelection(event), isLive: false });
+      updateState({ ...extendSelection(event), nowMs: range.nowMs, isLive: false });
     };
   };
   container.replaceChildren(svg);

@@ -18,20 +18,21 @@ const RISE_FACTOR = 2;
  * A line's pattern is the value that a `category` query on `fieldNames` matches.
  * @param {string} index
  * @param {string[]} fieldNames
- * @param {number} startTime Of the current window.
+ * @param {string} isCurrent The condition of a line in the current window.
  */
-function createPatternQuery(index, fieldNames, startTime) {
+function createPatternQuery(index, fieldNames, isCurrent) {
   const texts = fieldNames.map((name) => `TO_STRING(${name})`);
   const categories = texts.map((text) => `CATEGORIZE(${text})`);
   const branches = texts.slice(0, -1).map((text, position) => `${categories[position]} IS NOT NULL, ${text}`);
   const message = branches.length > 0 ? `CASE(${branches.join(", ")}, ${texts.at(-1)})` : (texts[0] ?? '""');
-  const isCurrent = `@timestamp >= TO_DATETIME("${new Date(startTime).toISOString()}")`;
   return `${createSourceCommand(index)}
     | STATS total = COUNT(*), count = COUNT(*) WHERE ${isCurrent}, first = MIN(@timestamp) WHERE ${isCurrent},
+        earlier = COUNT(*) WHERE NOT (${isCurrent}),
         example = FIRST(${message}, @timestamp) WHERE ${isCurrent} BY pattern = COALESCE(${[...categories, '""'].join(", ")})
-    | WHERE count > 0
-    | EVAL earlier = total - count, rank = CASE(earlier == 0, 0, count > ${RISE_FACTOR} * earlier, 1, 2)
-    | SORT rank, count DESC, pattern | LIMIT ${MAX_PATTERN_COUNT} | KEEP rank, count, earlier, first, pattern, example`;
+    | WHERE total > earlier
+    | EVAL uncounted = total - count - earlier, rank = CASE(earlier == 0, 0, count > ${RISE_FACTOR} * earlier, 1, 2)
+    | SORT uncounted DESC, rank, count DESC, pattern | LIMIT ${MAX_PATTERN_COUNT}
+    | KEEP uncounted, rank, count, earlier, first, pattern, example`;
 }
 
 /**
@@ -40,19 +41,23 @@ function createPatternQuery(index, fieldNames, startTime) {
  */
 async function loadPatterns(state, signal) {
   const [from, to] = [parseTime(state.from), parseTime(state.to)];
-  const { fields, objectFields } = await fetchFields(state.index, signal);
-  const names = MESSAGE_FIELDS.filter((name) => fields.has(name) && !objectFields.has(name));
+  const { fields, columnFields } = await fetchFields(state.index, signal);
+  const names = MESSAGE_FIELDS.filter((name) => columnFields.has(name));
   const bothWindows = { ...state, from: formatTime(Math.min(Math.max(2 * from - to, 0), from)) };
-  const { values, took } = await fetchTable(
-    createPatternQuery(state.index, names, from),
-    bothWindows,
-    signal,
-  );
+  const [start, end] = [from, to].map((time) => `TO_DATETIME("${new Date(time).toISOString()}")`);
+  /** @param {string} isCurrent */
+  const fetchPatterns = (isCurrent) =>
+    fetchTable(createPatternQuery(state.index, names, isCurrent), bothWindows, signal);
+  const table = await fetchPatterns(`@timestamp >= ${start}`);
+  // The target of an alias can have several values, whose comparison is null. `MV_MAX` takes 10 times as long.
+  const hasSeveralTimes = table.values.some(([uncountedCount]) => uncountedCount > 0);
+  const hasCurrentTime = `MV_MIN(@timestamp) >= ${start} OR MV_MAX(@timestamp) >= ${start} AND MV_MAX(@timestamp) < ${end}`;
+  const { values, took } = hasSeveralTimes ? await fetchPatterns(hasCurrentTime) : table;
   const hints = listHints(state, fields, 1, values.length);
   if (names.length === 0) hints.push(`"${state.index}" has none of the fields ${MESSAGE_FIELDS.join(", ")}.`);
   getElement("hints").textContent = hints.join(" ");
   const otherFilters = state.filters.filter(({ field, isPattern }) => !isPattern || field !== names.join());
-  const rows = values.map(([rank, count, earlier, first, pattern, example]) => {
+  const rows = values.map(([, rank, count, earlier, first, pattern, example]) => {
     const filters = names.length > 0 ? [{ field: names.join(), value: pattern, isPattern: true }] : [];
     const link = Object.assign(createElement("a", "", formatPattern(pattern)), {
       href: createFragment({ ...state, view: "logs", isLive: false, filters: [...otherFilters, ...filters] }),

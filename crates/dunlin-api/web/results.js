@@ -22,6 +22,7 @@ import {
   parseTime,
   pinTimeRange,
   runSearch,
+  runSearchWithFutureLines,
 } from "./search.js";
 import { createFragment } from "./state.js";
 
@@ -32,8 +33,6 @@ import { createFragment } from "./state.js";
 const FIRST_PAGE_SIZE = 100;
 const PAGE_SIZE = 500;
 const MAX_TAIL_LINE_COUNT = 1000;
-/** Few, so that a writer whose clock is ahead does not displace the lines of the others. */
-const MAX_FUTURE_LINE_COUNT = 20;
 const LIVE_INTERVAL_MS = 1000;
 const STALE_TAIL_MS = 5000;
 const FIELDS_LIFETIME_MS = 30_000;
@@ -187,7 +186,8 @@ class Results {
       [`missing_${index}`, { missing: { field } }],
     ]);
     const aggs = { ...otherAggregations, ...Object.fromEntries(terms) };
-    const response = await runSearch(state, { ...options, track_total_hits: true, aggs }, this.signal);
+    const search = state.isLive && state.to === "now" ? runSearchWithFutureLines : runSearch;
+    const response = await search(state, { ...options, track_total_hits: true, aggs }, this.signal);
     const { aggregations } = response;
     /** @type {Map<string, Terms>} */
     const breakdowns = new Map();
@@ -276,22 +276,6 @@ class Results {
     return { response, lines: response.isPartial ? mergePartialTail(hits, shownLines) : hits };
   }
 
-  /**
-   * A writer's clock can be ahead, and a live tail must show its lines as they arrive.
-   * @param {string} from The end of the time range that the poll covered.
-   * @returns {Promise<FutureLines>}
-   */
-  async searchFutureLines(from) {
-    const options = {
-      size: MAX_FUTURE_LINE_COUNT,
-      sort: createSort("desc"),
-      version: true,
-      track_total_hits: true,
-    };
-    const { hits } = await runSearch({ ...this.state, from, to: "" }, options, this.signal);
-    return { lines: hits.hits, count: hits.total.value };
-  }
-
   /** Whether a poll that was in flight at "Pause", or ends during a click, must leave the view unchanged. */
   isViewFrozen() {
     return this.state.isLive && (this.isPaused || isPointerDown()) && this.matchCount !== undefined;
@@ -334,10 +318,8 @@ class Results {
     });
     if (!result) return this.loadFirstPage();
     const { response, lines } = result;
-    const { hits, aggregations, took, isPartial, _shards } = response;
+    const { hits, aggregations, took, isPartial, futureLines, _shards } = response;
     const pinnedState = aggregations?.bounds ? pinTimeRange(state, aggregations) : state;
-    const hasOpenEnd = state.isLive && state.to === "now" && !isPartial;
-    const futureLines = hasOpenEnd ? await this.searchFutureLines(pinnedState.to) : undefined;
     hideMessage();
     this.endProgress();
     if (this.isViewFrozen()) return;
@@ -361,7 +343,7 @@ class Results {
     renderHistogram(
       aggregations?.volume.buckets ?? [],
       histogram.intervalMs,
-      { from, to },
+      { from, to, nowMs: pinnedState.nowMs },
       hasErrorCounts,
       aggregations?.split?.buckets,
     );

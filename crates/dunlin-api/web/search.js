@@ -16,8 +16,12 @@ const UNIT_MS = { ms: 1, s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000, w: 604
 const INTERVALS = "1ms 10ms 50ms 200ms 1s 2s 5s 10s 30s 1m 2m 5m 10m 30m 1h 3h 6h 12h 1d 7d 30d 365d 3650d";
 const MAX_BUCKET_COUNT = 130;
 const MAX_PAGE_SIZE = 2000;
+/** Few, so that a writer whose clock is ahead does not displace the lines of the others. */
+const MAX_FUTURE_LINE_COUNT = 20;
 const KEEP_ALIVE = "10m";
 const STRING_TYPES = ["keyword", "constant_keyword", "wildcard"];
+/** The mapping types that ES|QL reads. An object, `binary` or `geo_point` is no column. */
+const COLUMN_TYPE = /text|keyword|wildcard|version|long|integer|short|byte|double|float|date|^ip$|boolean/;
 
 /** @param {string} text Such as `15m`. */
 function parseDuration(text) {
@@ -97,6 +101,14 @@ export function createHistogramRequest(state, levelFields, splitField) {
   return { interval, intervalMs: parseDuration(interval), aggregations: { volume: aggregation, split } };
 }
 
+/**
+ * @param {string} from
+ * @param {string} to If it is empty, the range has no end.
+ */
+function createRangeQuery(from, to) {
+  return { range: { "@timestamp": { gte: createBound(from), lt: to ? createBound(to) : undefined } } };
+}
+
 /** @param {State} state If `to` is empty, the time range has no end. */
 export function createQuery(state) {
   /** @param {boolean} isExcluded */
@@ -106,11 +118,7 @@ export function createQuery(state) {
       .map(({ field, value, isPattern }) =>
         isPattern ? { category: { fields: field.split(","), value } } : { match_phrase: { [field]: value } },
       );
-  const range = {
-    range: {
-      "@timestamp": { gte: createBound(state.from), lt: state.to ? createBound(state.to) : undefined },
-    },
-  };
+  const range = createRangeQuery(state.from, state.to);
   const options = { query: state.query, default_operator: "AND", match_fragments: true, now: state.nowMs };
   const text = state.query.trim() ? [{ query_string: options }] : [];
   return { bool: { filter: [range, ...text, ...listClauses(false)], must_not: listClauses(true) } };
@@ -177,6 +185,30 @@ export async function runSearch(state, options, signal) {
   );
   const response = await fetchJson(path, signal, { query: createQuery(state), ...options });
   return { ...response, isPartial: response._shards.failed > 0 || response.timed_out };
+}
+
+/**
+ * `runSearch`, whose response also has the `futureLines` after `state.to`, since a writer's clock can be ahead.
+ * One request has one `now` and one set of failed shards, and counts once towards a key's `searches_per_second`.
+ * @param {State} state
+ * @param {Record<string, unknown>} options
+ * @param {AbortSignal} signal
+ */
+export async function runSearchWithFutureLines(state, options, signal) {
+  const range = createRangeQuery(state.from, state.to);
+  const aggs = {
+    current: { filter: range, aggs: options.aggs },
+    future: {
+      filter: { bool: { filter: createRangeQuery(state.to, ""), must_not: range } },
+      aggs: {
+        newest: { top_hits: { size: MAX_FUTURE_LINE_COUNT, sort: createSort("desc"), version: true } },
+      },
+    },
+  };
+  const response = await runSearch({ ...state, to: "" }, { ...options, post_filter: range, aggs }, signal);
+  const { current, future } = response.aggregations ?? {};
+  const futureLines = future && { lines: future.newest.hits.hits, count: future.doc_count };
+  return { ...response, aggregations: current, futureLines };
 }
 
 /**
@@ -272,9 +304,9 @@ export class LineReader {
 /**
  * @param {string} index
  * @param {AbortSignal} signal
- * @returns {Promise<{fields: Map<string, string>, nonStringFields: Set<string>, objectFields: Set<string>}>} For each
+ * @returns {Promise<{fields: Map<string, string>, nonStringFields: Set<string>, columnFields: Set<string>}>} For each
  *   field, the name to aggregate on, or "" if it has none; the fields that have none of `STRING_TYPES` in some index; and
- *   those that are objects in every index.
+ *   those that are columns in ES|QL.
  */
 export async function fetchFields(index, signal) {
   /** @type {{fields: Record<string, Record<string, {aggregatable: boolean}>>}} */
@@ -289,8 +321,8 @@ export async function fetchFields(index, signal) {
     nonStringFields: new Set(
       names.filter((name) => Object.keys(fields[name]).some((type) => !STRING_TYPES.includes(type))),
     ),
-    objectFields: new Set(
-      names.filter((name) => Object.keys(fields[name]).every((type) => ["object", "nested"].includes(type))),
+    columnFields: new Set(
+      names.filter((name) => Object.keys(fields[name]).some((type) => COLUMN_TYPE.test(type))),
     ),
   };
 }

@@ -52,8 +52,28 @@ fn is_candidate_path(path: &str) -> bool {
     has_writer_name && !words.iter().any(|word| is_listed(OTHER_PARTY_WORDS, word))
 }
 
-fn has_last_word(path: &str, expected_word: &str) -> bool {
-    split_words(path).last().is_some_and(|word| word == expected_word)
+/// The paths of `fields` that end in `last_word` and have a value other than a placeholder.
+fn list_set_paths<'a>(fields: &'a FieldValues, last_word: &'a str) -> impl Iterator<Item = &'a String> {
+    let set_fields =
+        fields.iter().filter(|(_, texts)| texts.iter().any(|text| !matches!(&text[..], "" | "-")));
+    set_fields
+        .map(|(path, _)| path)
+        .filter(move |path| split_words(path).last().is_some_and(|word| word == last_word))
+}
+
+/// Removes a container's id, which a restart can change, if `fields` identify the container without it.
+///
+/// A name is unique only within a pod or, if the runtime assigned it together with the id, within a host.
+fn remove_redundant_container_ids(fields: &mut FieldValues) {
+    let [has_pod, has_host] = ["pod", "host"].map(|word| list_set_paths(fields, word).next().is_some());
+    let (id_paths, name_paths): (Vec<_>, Vec<_>) = list_set_paths(fields, "container")
+        .cloned()
+        .partition(|path| path.to_ascii_lowercase().ends_with("id"));
+    for id_path in id_paths {
+        if name_paths.iter().any(|path| has_pod || has_host && split_words(path) == split_words(&id_path)) {
+            fields.remove(&id_path);
+        }
+    }
 }
 
 /// The fields of `source` that may name its writer.
@@ -64,22 +84,10 @@ pub(super) fn list_candidates(source: &str) -> FieldValues {
         candidates =
             list_field_values(source, |path| path.strip_prefix("event.").is_some_and(is_candidate_path));
     }
-    let set_paths =
-        candidates.iter().filter(|(_, texts)| texts.iter().any(|text| !matches!(text.as_str(), "" | "-")));
-    let set_paths = Vec::from_iter(set_paths.map(|(path, _)| path.to_ascii_lowercase()));
-    let has_pod = set_paths.iter().any(|path| has_last_word(path, "pod"));
-    let is_id = |path: &str| path.to_ascii_lowercase().ends_with("id");
-    // A restart changes a container's id, and not its name. A name from another object is unique only within a pod.
-    let has_name = |id_path: &str| {
-        let mut name_paths = set_paths.iter().filter(|path| has_last_word(path, "container") && !is_id(path));
-        name_paths.any(|path| has_pod || split_words(path) == split_words(id_path))
-    };
-    candidates.retain(|path, _| match &split_words(path)[..] {
-        // A pod implies its host, so a field such as `server.host` beside one names another host.
-        [_, .., word] if word == "host" => !has_pod,
-        [.., word] if word == "container" => !(is_id(path) && has_name(path)),
-        _ => true,
-    });
+    // A pod implies its host, so a field such as `server.host` beside one names another host.
+    let has_pod = list_set_paths(&candidates, "pod").next().is_some();
+    candidates
+        .retain(|path, _| !(has_pod && matches!(&split_words(path)[..], [_, .., word] if word == "host")));
     candidates.into_iter().take(MAX_FIELD_COUNT).collect()
 }
 
@@ -103,6 +111,7 @@ pub(super) fn select_writer_fields(candidates: &FieldValues, sample: &[FieldValu
         |line: &FieldValues| line.is_empty() || line.keys().any(|path| related_fields.contains_key(path));
     let mut writer_fields = related_fields.clone();
     writer_fields.retain(|path, _| is_frequent(path, &has_same_format));
+    remove_redundant_container_ids(&mut writer_fields);
     writer_fields
 }
 
@@ -139,9 +148,11 @@ mod tests {
             (r#"{"docker_container_id":"1","alert.container_name":"c"}"#, "docker_container_id"),
             (r#"{"smtp.host":"b","ldap":{"hostname":"c"},"kafka_host":"d"}"#, ""),
             (r#"{"event":{"pod":"p","db":{"host":"b"}}}"#, "event.pod"),
-            (r#"{"container":{"name":"c","id":"1"}}"#, "container.name"),
-            (r#"{"container":{"name":"","id":"1"}}"#, "container.id container.name"),
-            (r#"{"CONTAINER_NAME":"c","CONTAINER_ID":"1"}"#, "CONTAINER_NAME"),
+            (r#"{"container":{"name":"c","id":"1"}}"#, "container.id container.name"),
+            (r#"{"host":"a","container":{"name":"c","id":"1"}}"#, "container.name host"),
+            (r#"{"host":"-","container_name":"c","container_id":"1"}"#, "container_id container_name host"),
+            (r#"{"host":"a","container":{"name":"","id":"1"}}"#, "container.id container.name host"),
+            (r#"{"_HOSTNAME":"a","CONTAINER_NAME":"c","CONTAINER_ID":"1"}"#, "CONTAINER_NAME _HOSTNAME"),
             (
                 r#"{"k8s.pod.name":"p","k8s.container.name":"c","container.id":"1"}"#,
                 "k8s.container.name k8s.pod.name",
@@ -150,6 +161,13 @@ mod tests {
         ] {
             assert_eq!(select_paths(source, &[(source, 1)]), expected_paths, "{source}");
         }
+    }
+
+    #[test]
+    fn keeps_container_id_if_the_host_is_a_peer() {
+        let source = r#"{"container_name":"c","container_id":"1","host":"db.internal"}"#;
+        let nearby_source = r#"{"container_name":"c","container_id":"2"}"#;
+        assert_eq!(select_paths(source, &[(nearby_source, 20)]), "container_id container_name");
     }
 
     /// Expected failure: see `journal/bugs/context-misidentifies-writer.md`.
