@@ -19,6 +19,12 @@ const INDEXER_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// A searcher's probes, and an indexer's test uploads, take up to this long to notice the end of an outage.
 const SLOW_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Replaces the timeouts above while failures are scattered. A saturated store fails a changing minority, and takeovers
+/// would add to its load, and time out on it themselves.
+const SCATTERED_FAILURE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Failures are scattered once over one member in this many has one.
+const SCATTERED_FAILURE_RATIO: usize = 20;
+
 #[derive(Default)]
 pub(super) struct StoreObservations {
     /// Since when the member has been reporting that it cannot use the store.
@@ -49,6 +55,8 @@ pub(super) struct SharedStoreFailures {
     indexer_time: MonotonicTime,
     searcher_time: MonotonicTime,
     upload_time: MonotonicTime,
+    /// The roles for which `are_store_failures_scattered` holds in the current tick.
+    scattered_roles: Vec<Role>,
 }
 
 impl MemberObservations {
@@ -71,7 +79,22 @@ impl Observations {
         2 * rows.clone().filter(|row| row.store.failure_time.is_some()).count() > rows.count()
     }
 
+    /// Whether more members of `role` report that they cannot use the store than one zone's fault or chance explains.
+    fn are_store_failures_scattered(&self, role: Role) -> bool {
+        let mut counts_by_zone = BTreeMap::<_, usize>::new();
+        for row in self.list_role(role) {
+            *counts_by_zone.entry(&row.member.zone).or_default() +=
+                usize::from(row.store.failure_time.is_some());
+        }
+        let zone_failure_count = counts_by_zone.values().max().filter(|_| counts_by_zone.len() > 1);
+        let other_count = counts_by_zone.values().sum::<usize>() - zone_failure_count.unwrap_or(&0);
+        other_count > (self.list_role(role).count() / SCATTERED_FAILURE_RATIO).max(2)
+    }
+
     pub(super) fn record_shared_store_failures(&mut self) {
+        let roles = [Role::Indexer, Role::Searcher].into_iter();
+        self.shared_store_failures.scattered_roles =
+            roles.filter(|&role| self.are_store_failures_scattered(role)).collect();
         let now = self.get_tick_time();
         let is_renewal_late = now - self.renewal_time > RECORD_LIFETIME / 2;
         let [are_indexers_failing, are_searchers_failing] =
@@ -99,7 +122,8 @@ impl Observations {
 
     /// Whether `row` has reported a failure for its timeout, while the leader and most of its role had none.
     fn has_reported_own_failure(&self, row: &MemberObservations) -> bool {
-        let SharedStoreFailures { indexer_time, searcher_time, upload_time } = self.shared_store_failures;
+        let SharedStoreFailures { indexer_time, searcher_time, upload_time, ref scattered_roles } =
+            self.shared_store_failures;
         let (shared_time, timeout) = match row.member.role {
             Role::Indexer if row.load.has_failing_uploads => (indexer_time.max(upload_time), INDEXER_TIMEOUT),
             Role::Indexer => (indexer_time, INDEXER_TIMEOUT),
@@ -107,6 +131,8 @@ impl Observations {
         };
         // Under heavy throttling, any indexer may miss a few seconds of probes by chance.
         let timeout = if row.load.is_store_throttling { MAX_TIMEOUT } else { timeout };
+        let timeout =
+            if scattered_roles.contains(&row.member.role) { SCATTERED_FAILURE_TIMEOUT } else { timeout };
         (row.store.failure_time).is_some_and(|time| {
             time < self.renewal_time && self.get_tick_time() - time.max(shared_time) >= timeout
         })

@@ -455,3 +455,23 @@ fn timer_lag_ejects_an_indexer_only_if_it_outlasts_20_seconds() {
     assert_eq!(model.run_samples(20, 0), 0);
     assert_eq!(model.run_samples(5, 0), 1);
 }
+
+#[test]
+fn store_failures_of_a_changing_minority_quarantine_no_member() {
+    for (role, zone_count) in [(Role::Indexer, 1), (Role::Indexer, 3), (Role::Searcher, 3)] {
+        let mut model = Model::new(&[role; 60], zone_count);
+        let mut run_failures = |has_failure: &dyn Fn(usize) -> bool, duration_millis| {
+            for (index, request) in model.requests.iter_mut().enumerate() {
+                (request.load.is_store_unreachable, request.store_silence) = (has_failure(index), None);
+            }
+            model.run_for(duration_millis, is_on_time);
+            model.list_quarantines().len()
+        };
+        for round in 0..10 {
+            assert_eq!(run_failures(&|index| index % 5 == round % 5, 12_000), 0, "{role:?}");
+        }
+        assert_eq!(run_failures(&|index| index % 5 == 0, 62_000), 12);
+        assert_eq!(run_failures(&|index| index == 1, 6_000), 1);
+        assert_eq!(run_failures(&|index| index % 3 == 0, 6_000), if zone_count == 3 { 20 } else { 0 });
+    }
+}
