@@ -90,6 +90,23 @@ The model is unchanged within its noise: 4.7 and 5.4 GB on the plateau. The smal
 An idle searcher has 2.2 to 2.3 MB of anonymous memory in every build since 0.5.0. The other 23 to 33 MB are pages of the executable, which vary with the build.
 With `--sparse` the p99 was 21.0 and 19.7 ms, against 18.8 in one run of 5e830a66. Fills were 990 and 977 bytes per line against 753; most of the difference is from the store, probably for warming segments under 1 MiB.
 
+## Warming and a slow store
+
+In a run of `tenth`, the stores' links were saturated for the first 120 s. In the ramp, warming took 495 of their 966 MB/s, and the store was the longest phase of 30% of the slow searches. Warming paused only for throttling or for its own node's searches.
+Its concurrency was meant to give a slow store fewer reads, but 150 searchers with 16 reads each can queue two seconds of them. A node's rate now falls with the sixth power of its warming batches' mean duration above 350 ms, to at most a 32nd.
+Halving it for each slow batch was rejected without a run: the store's usual stalls would trigger that.
+
+| `local` at time scale 0.25, alternately; virtual CPUs waited 76 to 429 s in every run | Before | e696d0ea |
+|---|--:|--:|
+| p99, ms | 832; 273; 361 | 231; 250; 299 |
+| Failed searches | 59; 4; 4 | 13; 3; 5 |
+| Fills on the plateau, bytes per line | 3,528; 3,321; 2,710 | 2,741; 2,856; 2,655 |
+
+That is no loss, and the gain may be the host's noise. **Its purpose, at `tenth`, was not measured.** A store that is always slow is warmed at about 2 MB/s per core.
+
+**A cold start still fails searches.** In the first minute of `tenth`, searches alone missed 37 GB, and the stores' links carry 60. The 30 GB of warming there are probably the adjacent chunks of searches' own reads, which save requests at the price of bytes.
+Not tried: adding none once a cache is full, and letting rounds of a few MB pass larger ones in the queue for pinned memory.
+
 ## What failed
 
 - **The first model had too little noise and too small units.** It showed 20 MB/s on the plateau for both planners. On separate machines d7da370a then loaded seven replicas a second, 570 MB/s, and 883 MB/s in scale-in: no better than 0.5.0.
