@@ -7,3 +7,4 @@
 - **Tried and removed.** An owner that declines nothing while its store is down. With one core it then answered a stale read of the catalog too late, and a late heartbeat would cost it its shards.
 - **Cost.** In an outage, one small request per 0.4 s for each batch of chunks that the owner lacks.
 - **Test.** `load_returns_to_the_owner_while_the_store_is_down`. It replaces a script of 80 s, which passes.
+- **First shown by** `stale_search_omits_segments_that_owner_has.py`, which a Rust test replaces.
