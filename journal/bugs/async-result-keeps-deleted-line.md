@@ -5,3 +5,4 @@
 - **Cost.** A get of a result with hits needs their owners, and so the store. On the `cloud` profile, with 200,000 rows and 10 to 10,000 hits, it took 82 to 352 ms instead of 0 to 7 (five gets each). Results without hits, and the status, are unchanged.
 - **Open.** Aggregated values of deleted lines stay, and so does a replaced hit. Discarding a result at any change of its indexes would make async searches of updated indexes useless.
 - **Test.** `tests/reproductions/async_result_keeps_deleted_line.py`.
+- **Open regression,** found by an independent model's test: in a store outage that check fails, so a result with hits gets 503 (`stored_async_result_needs_shard_owner.py`). Returning it unchecked could show a deleted line without a label.

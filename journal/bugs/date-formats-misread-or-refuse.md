@@ -11,3 +11,5 @@
 
 - **Cost.** A stored value whose parts conflict is no longer a date in a field with that `format`.
 - **Tests.** `refuses_components_that_conflict`, `reads_zone_abbreviations`, `formats_read_the_same_instant`, `passes_the_input_cases_of_date_formats`.
+
+**Regression,** found by an independent model's test: a zone's name replaced the offset before it, so `02:30 +02:00 CET` was an hour late. The offset now decides (`zone_name_overrides_stated_offset.py`).

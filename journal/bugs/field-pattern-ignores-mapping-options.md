@@ -8,3 +8,4 @@
 - **Open.** A search of all fields or of the default ones. Refusing it was tried and undone (8379cf24): one field of one index then failed every `q` on `logs-*`.
   The right answer needs each analyzer's tokens in the segments, and the sources of a `copy_to`, which a stored mapping does not keep.
 - **Test.** `an_unsupported_option_fails_only_deletions_and_queries_that_name_its_field`. The script is expected to fail for `*`.
+- **Regression,** found by an independent model's test: a pattern in one index's `query.default_field` failed every search without a field. Such a pattern is exempt (`default_field_pattern_fails_every_search.py`).

@@ -13,6 +13,8 @@ struct ParsedDate {
     components: [Option<i32>; COMPONENT_COUNT],
     is_afternoon: Option<bool>,
     zone: Option<TimeZone>,
+    /// `zone` is an offset, which no name replaces.
+    has_offset: bool,
     /// `zone` was named by its standard time, which is the later of two equal local times.
     is_standard_time: bool,
 }
@@ -97,7 +99,7 @@ impl ParsedDate {
 
     fn read_zone<'a>(&mut self, text: &'a str) -> Option<&'a str> {
         if let Some((offset, rest)) = read_offset(text) {
-            self.zone = Some(TimeZone::fixed(offset));
+            (self.zone, self.has_offset) = (Some(TimeZone::fixed(offset)), true);
             return Some(rest);
         }
         let length =
@@ -106,8 +108,10 @@ impl ParsedDate {
             return None;
         }
         let name = &text[..length];
-        self.zone = Some(parse_zone_name(name)?);
-        self.is_standard_time = STANDARD_TIME_ZONES.contains(&name);
+        let zone = parse_zone_name(name)?;
+        if !self.has_offset {
+            (self.zone, self.is_standard_time) = (Some(zone), STANDARD_TIME_ZONES.contains(&name));
+        }
         Some(&text[length..])
     }
 

@@ -39,7 +39,7 @@ pub(super) fn split_boost(text: &str) -> (&str, f32) {
 }
 
 /// Fails if `pattern`, which selects the field `name`, would miss matches for lack of its option, as that name does. A
-/// search of all fields does not, since one field would then fail every search without a field.
+/// search of all or the default fields does not, since one field would then fail every search without a field.
 pub(super) fn check_pattern_option(
     pattern: &str,
     name: &str,
@@ -230,7 +230,11 @@ impl Compiler<'_> {
                 && mapping.find_excluding_option(name, true).is_none()
                 && let Some(class) = self.resolve_pattern_class(name, field, predicate)?
             {
-                check_pattern_option(pattern, name, field, predicate)?;
+                let mut default_patterns =
+                    mapping.get_default_fields().into_iter().flatten().map(|text| split_boost(text).0);
+                if field.unsupported_option.is_some() && !default_patterns.any(|other| other == pattern) {
+                    check_pattern_option(pattern, name, field, predicate)?;
+                }
                 declared
                     .entry(path.clone())
                     .or_default()
