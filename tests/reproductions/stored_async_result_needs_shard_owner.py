@@ -2,10 +2,7 @@
 
 Trigger: the result has a hit, and the store fails after the search has completed. The holder keeps running.
 Control: the search has `size: 0`.
-Cause: `serve_result` calls `has_deleted_hit`, which makes a real-time get of every hit and returns its error.
 """
-
-# Expected failure: always
 
 import time
 from typing import Any

@@ -39,6 +39,10 @@ const MAX_KEEP_ALIVE: Duration = Duration::from_secs(24 * 3_600);
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The id in the state, in the get and in its message, and the result.
 const BYTES_PER_CHECKED_HIT: usize = 512;
+/// A stored result is needed most in an outage, when its hits cannot be checked for deletions.
+const HIT_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+const UNCHECKED_HITS_WARNING: &str =
+    "299 Dunlin \"the hits could not be checked, and may have been deleted since the search\"";
 
 /// Removes a search whose client has not received its id.
 struct SubmissionGuard<'a> {
@@ -230,7 +234,18 @@ pub(crate) async fn serve_result(request: &Request<'_>) -> Result<Reply> {
             state.has_typed_keys
         ));
     }
-    if Box::pin(has_deleted_hit(request, &state)).await? {
+    let check = Box::pin(has_deleted_hit(request, &state));
+    let has_deleted_hit = match request.api.environment.run_with_timeout(HIT_CHECK_TIMEOUT, check).await {
+        Some(Ok(has_deleted_hit)) => has_deleted_hit,
+        Some(Err(error)) if error.kind == ErrorKind::Overloaded || !error.kind.is_transient() => {
+            return Err(error);
+        }
+        _ => {
+            let reply = create_result_reply(request, request.name, &state)?;
+            return Ok(reply.with_header(http::header::WARNING, UNCHECKED_HITS_WARNING.to_owned()));
+        }
+    };
+    if has_deleted_hit {
         // After a failure, the next poll repeats this.
         let _ = Box::pin(serve_deletion(request)).await;
         return Err(format_error!(
