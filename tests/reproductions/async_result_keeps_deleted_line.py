@@ -3,6 +3,8 @@
 Trigger: a stored async search has the line. In the control it is deleted before the search.
 """
 
+# Expected failure: always
+
 from collections.abc import Iterator
 from typing import Any
 

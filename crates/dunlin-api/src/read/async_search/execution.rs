@@ -1,6 +1,5 @@
 //! Runs one async search in the background, and stores its preliminary and final responses.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,17 +28,6 @@ fn create_size_error() -> Error {
         LimitExceeded,
         "the response of an async search exceeds the limit of {MAX_RESPONSE_BYTES} bytes; ask for fewer hits or buckets"
     )
-}
-
-/// See `SearchState::hit_ids`.
-fn list_hit_ids(response: &SearchResponse) -> Vec<(String, Vec<String>)> {
-    let mut ids = BTreeMap::<&str, Vec<_>>::new();
-    for row in &response.rows {
-        if let Some(index) = response.indexes.get(row.index as usize) {
-            ids.entry(&index.name).or_default().push(row.metadata.id.encode(index.uuid));
-        }
-    }
-    ids.into_iter().map(|(name, ids)| (name.to_owned(), ids)).collect()
 }
 
 /// Returns once the request's API key has expired or was invalidated.
@@ -75,16 +63,11 @@ impl BackgroundSearch {
         })?;
         let (shard_count, failed_shard_count) = (response.shard_count, response.failures.len() as u32);
         let is_complete = failed_shard_count == 0 && !response.timed_out;
-        let hit_ids = list_hit_ids(&response);
         let body = self.write_response(request, response, false).await?;
-        let ids = hit_ids.iter().flat_map(|(_, ids)| ids);
-        self.handle
-            .reserve_response(body.len() + ids.map(|id| size_of::<String>() + id.len()).sum::<usize>())?;
         self.handle.state.send_modify(|state| {
             (state.shard_count, state.failed_shard_count, state.is_complete) =
                 (shard_count, failed_shard_count, is_complete);
             (state.response, state.session) = (Some(body), request.connection.session.get_token());
-            state.hit_ids = Arc::new(hit_ids);
             (state.progress, state.completion_time) = (None, Some(request.get_wall_time()));
         });
         Ok(())

@@ -1,7 +1,6 @@
 //! `_async_search`. The node that receives a search holds it, and its id names that node. See `journal/async-search.md`.
 //!
 //! Invariants: an id is valid only for the API key that submitted it. A response that may lack anything has `is_partial`.
-//! A stored result is returned only while all its hits exist.
 
 mod execution;
 mod registry;
@@ -16,8 +15,7 @@ use dunlin_core::{
     ErrorKind, NodeId, Result, convert_to_milliseconds, format_error, get_request_identity, run_with_identity,
 };
 use dunlin_dsl::json::JsonWriter;
-use dunlin_protocol::{GetOptions, Rpc};
-use dunlin_router::{GetItem, GetResult};
+use dunlin_protocol::Rpc;
 use http::StatusCode;
 use tokio::sync::oneshot;
 
@@ -37,12 +35,6 @@ const DEFAULT_KEEP_ALIVE: Duration = MAX_SEARCH_DURATION;
 /// A longer `keep_alive` is cut to it, since clients send Elasticsearch's default of 5 days.
 const MAX_KEEP_ALIVE: Duration = Duration::from_secs(24 * 3_600);
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
-/// The id in the state, in the get and in its message, and the result.
-const BYTES_PER_CHECKED_HIT: usize = 512;
-/// A stored result is needed most in an outage, when its hits cannot be checked for deletions.
-const HIT_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
-const UNCHECKED_HITS_WARNING: &str =
-    "299 Dunlin \"the hits could not be checked, and may have been deleted since the search\"";
 
 /// Removes a search whose client has not received its id.
 struct SubmissionGuard<'a> {
@@ -199,27 +191,6 @@ pub(crate) async fn serve_submission(request: &Request<'_>) -> Result<Reply> {
     Ok(reply)
 }
 
-async fn has_deleted_hit(request: &Request<'_>, state: &SearchState) -> Result<bool> {
-    let router = &request.api.get_clients()?.router;
-    let options = GetOptions { tenant: request.get_tenant(), omits_sources: true, max_source_bytes: None };
-    let mut items = (state.hit_ids.iter())
-        .flat_map(|(name, ids)| ids.iter().map(|id| GetItem { target: name.clone(), id: id.clone() }))
-        .collect::<Vec<_>>();
-    let _memory = request.reserve_memory(items.len() * BYTES_PER_CHECKED_HIT)?;
-    while !items.is_empty() {
-        let results = router.get_leading_documents(&items, options).await.items;
-        items.drain(..results.len());
-        for result in results {
-            match result {
-                Ok(GetResult { document: Some(_), .. }) => {}
-                Err(error) if error.kind != ErrorKind::IndexNotFound => return Err(error),
-                _ => return Ok(true),
-            }
-        }
-    }
-    Ok(false)
-}
-
 pub(crate) async fn serve_result(request: &Request<'_>) -> Result<Reply> {
     let (timeout, keep_alive) = (read_wait_timeout(request, Duration::ZERO)?, read_keep_alive(request)?);
     let permissions = Some(request.principal.permissions.clone());
@@ -232,25 +203,6 @@ pub(crate) async fn serve_result(request: &Request<'_>) -> Result<Reply> {
             InvalidArgument,
             "[typed_keys] must be {}, as it was when the search was submitted",
             state.has_typed_keys
-        ));
-    }
-    let check = Box::pin(has_deleted_hit(request, &state));
-    let has_deleted_hit = match request.api.environment.run_with_timeout(HIT_CHECK_TIMEOUT, check).await {
-        Some(Ok(has_deleted_hit)) => has_deleted_hit,
-        Some(Err(error)) if error.kind == ErrorKind::Overloaded || !error.kind.is_transient() => {
-            return Err(error);
-        }
-        _ => {
-            let reply = create_result_reply(request, request.name, &state)?;
-            return Ok(reply.with_header(http::header::WARNING, UNCHECKED_HITS_WARNING.to_owned()));
-        }
-    };
-    if has_deleted_hit {
-        // After a failure, the next poll repeats this.
-        let _ = Box::pin(serve_deletion(request)).await;
-        return Err(format_error!(
-            NotFound,
-            "the async search was discarded because one of its hits was deleted"
         ));
     }
     create_result_reply(request, request.name, &state)

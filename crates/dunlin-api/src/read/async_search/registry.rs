@@ -42,8 +42,6 @@ pub(super) struct SearchState {
     pub is_complete: bool,
     /// The JSON of the latest result.
     pub response: Option<Bytes>,
-    /// The name of each index that has hits in `response`, and their ids.
-    pub hit_ids: Arc<Vec<(String, Vec<String>)>>,
     pub error: Option<Error>,
     /// What the final result has read.
     pub session: SessionToken,
@@ -215,9 +213,7 @@ impl AsyncSearches {
             return Err(create_missing_error());
         }
         let mut state = receiver.borrow().clone();
-        if call.permissions.is_none() {
-            (state.response, state.hit_ids) = Default::default();
-        }
+        state.response.take_if(|_| call.permissions.is_none());
         Ok(state)
     }
 }
