@@ -49,3 +49,29 @@ A search waited 2,306 ms for its view, 979 ms for bytes and 880 ms for leaves, a
 
 - Searchers' reads have no limit that leaves the store's capacity to the log. These stores share their links among all prefixes, which one S3 bucket may not.
 - A store that is slow for every node made the leader move shards, and each move needed that store.
+
+[The second is addressed](bugs/saturated-stores-move-every-shard.md) by 19b7f4dc, which has not run at this size. The first is open.
+
+## `tenth` and its zone's loss, on 5a49e29f
+
+One run each, side by side. Indexers had 5 cores and were pinned to 2. Hosts took about a tenth of the CPU. Each audit ended after 2,683 of 4,000 services, and the zone's figures lack the generator of the largest service. Of 91,257 checked answers none was wrong.
+
+| | Target | a92478da or 2863c578 | 5a49e29f |
+|---|--:|--:|--:|
+| No fault: p99, ms; the limit is about 90, the links' p99.9 | 100 | 6,464 | 511 |
+| Failed searches; failed bulks | 0; 0 | 5,840 of 750,922; 5,924 | 4,184 of 901,459; 0 |
+| Zone's loss: failed requests through the other zones | 0 | 27,085, of six generators | 9,908, of five |
+| Failed bulks in that run | 0 | 25,615 | 1,640 |
+| Its shards were served after, s | 4 | 3.1 to 5.1 | up to 3.2 |
+
+| Phase without a fault | Seconds | p99 of its windows, ms | Failed | Fills, MB/s | A search's mean wait, ms: leaves; bytes; views; a core or a gate |
+|---|---|---|--:|--:|---|
+| Empty caches | 0 to 60 | failed | 3,396 | 1,119 | 674; 473; 88; 33 |
+| Scale-out | 60 to 120 | failed, falling to 191 | 400 | 2,197 | 83; 41; 13; 2 |
+| The rest of the ramp | 120 to 180 | 132 to 270 | 0 | 559 | 9; 1; 4; 1 |
+| Plateau | 210 to 265 | 116 to 173 | 0 | 366 | 10; 1; 2; 1 |
+| The hot services change | 265 to 300 | 183 to 1,882 | 0 | 900 | 20; 1; 4; 12 |
+| Scale-in | 355 to 415 | 343, rising to failed | 76 | 1,246 | 86; 34; 21; 9 |
+
+The failures are those of searches of up to an hour. On the plateau, searchers' machines were 66% idle, and half of a leaf's wait was transit. The tail is the cold start, which lasts until second 110, the first seconds of a newly hot index, and the end of scale-in.
+After the zone's loss, 7,830 searches failed in 50 s. Bulks failed from 35 s after it until 55 s after its return; that was not traced.
