@@ -73,5 +73,6 @@ One run each, side by side. Indexers had 5 cores and were pinned to 2. Hosts too
 | The hot services change | 265 to 300 | 183 to 1,882 | 0 | 900 | 20; 1; 4; 12 |
 | Scale-in | 355 to 415 | 343, rising to failed | 76 | 1,246 | 86; 34; 21; 9 |
 
-The failures are those of searches of up to an hour. On the plateau, searchers' machines were 66% idle, and half of a leaf's wait was transit. The tail is the cold start, which lasts until second 110, the first seconds of a newly hot index, and the end of scale-in.
+The failures are those of searches of up to an hour. Half, 90% and the last of the searchers coordinated their last narrow search of over 1 s after 95, 110 and 110 s of the cold start, and 25, 40 and 150 s of the scale-out.
+On the plateau, searchers' machines were 66% idle, and half of a leaf's wait was transit. The tail is the cold start, which lasts until second 110, the first seconds of a newly hot index, and the end of scale-in.
 After the zone's loss, 7,830 searches failed in 50 s. Bulks failed from 35 s after it until 55 s after its return; that was not traced.
