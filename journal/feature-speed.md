@@ -4,7 +4,7 @@
 
 The six shapes of `dunlin-bench compare` had been tuned, and nothing else had been timed. `time_features.py` times 75 features beside OpenSearch
 and checks the answers. Figures here are CPU milliseconds per request on 2,000,000 lines, on a machine with a load average near 100 on 32 cores.
-Each is one round, and the same build varied by up to a third, so only large changes mean anything. `docs/feature-performance.md` has the
+Each is one round, and the same build varied by up to a third, so only large changes mean anything. [feature-runs.md](feature-runs.md) has the
 alternating rounds.
 
 The first table flattered Dunlin: after 4 CPU-seconds per feature, OpenSearch needed 51 ms for a `query_string` that later took 10. A ratio of 1.5

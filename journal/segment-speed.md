@@ -77,3 +77,35 @@ straight to their rows. These runs include the second change of the previous tab
 
 Not tried: merging the sorted input dictionaries directly instead of hashing and sorting them again. Merges of inputs
 up to 100 rows cost nearly as much as a build, since that is where messages are first tokenized.
+
+## Cost on four data sets
+
+```sh
+cargo run --release -p dunlin-segment --example segment_bench -- FILE.ndjson
+```
+
+CPU time of one thread on a busy 32-vCPU AMD EPYC guest, with the system allocator: the best of three runs. The
+worst runs took up to twice as long. All four data sets are synthetic but for the comments in the third. Only the
+reference corpus was measured with postings, which add 2 bytes per line for each column whose values are all rare.
+
+| | Reference corpus | Surge-like lines | English comments | 3 of 500 extra keys |
+|---|--:|--:|--:|--:|
+| Lines | 1,000,000 | 400,000 | 171,071 | 200,000 |
+| Source bytes per line | 328 | 507 | 176 | 380 |
+| Stored bytes per line, one segment | 55 | 67 | 66 | 101 |
+| Stored bytes per line, 100-row segments | 143 | 154 | 90 | 309 |
+| Validate, ns per line | 260 | 320 | 120 | 350 |
+| Build one segment, ns per line | 1,450 | 1,410 | 2,780 | 2,520 |
+| Build a 1-row segment, µs | 10 | 13 | 5 | 12 |
+| Merge adjacent inputs of 1,000 rows, ns per line | 320 | 410 | 1,100 | 1,250 |
+| Merge adjacent inputs of 100,000 rows, ns per line | 120 | 130 | 280 | 220 |
+| Merge interleaved inputs of 100,000 rows, ns per line | 510 | 540 | 1,270 | 800 |
+| Fetch 100 adjacent rows, ns per row | 420 | 740 | 780 | 2,390 |
+| Fetch 100 rows spread over the segment, ns per row | 1,500 | 2,160 | 1,140 | 3,840 |
+
+| Filter on the reference corpus | ns per row |
+|---|--:|
+| `level:error`, `status >= 500` | 0.04 |
+| `message:timeout`, `message:"request completed"` | 0.1 |
+| `message:500`, `message:"status 404"` | 1.5, 2.4 |
+| `message:"api v1"`, which matches 41% of the rows | 3.8 |

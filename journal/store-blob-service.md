@@ -39,3 +39,21 @@ blocking threads (one per GET, three per PUT) and contention on the two director
 - Without a secret, `s3s` refuses signed requests, so their signatures are removed. It decodes `aws-chunked` bodies only while it checks a
   signature, so those would then have been stored with their framing. They are refused instead.
 - Repeated reads are counted exactly, with interval boundaries. A bitmap of 4 KiB blocks would report neighbouring chunks as repeats.
+
+## Capacity of one service
+
+One service with 4 I/O threads and the `cloud` profile, on a 32-core AMD EPYC virtual machine with ext4 that was running other
+work. Runs last 3 to 6 s and are limited by the client's concurrency, so they are lower bounds.
+
+| Load | Rate | p50 | p98 | Service CPU |
+|---|---|---|---|---|
+| 32 KiB GETs, 1,900 connections | 10,200 a second | 181 ms | 310 ms | 2.3 cores |
+| 32 KiB GETs, 4,000 connections | 20,800 a second | 183 ms | 320 ms | 4.2 cores |
+| 200 KB PUTs, 150 connections | 165 MB/s | 180 ms | 302 ms | 1.7 cores |
+| 200 KB PUTs, 250 connections | 252 MB/s | 192 ms | 411 ms | 3.5 cores |
+
+```
+cargo build --release -p dunlin-blob --example measure_blob
+target/release/examples/measure_blob serve /tmp/blobs cloud      # prints its address
+target/release/examples/measure_blob get http://ADDRESS/dunlin 32768 1900 3
+```

@@ -65,3 +65,16 @@ With those indexes idle, the ledger did not change in 16 s.
   and all eight shippers of `tests/clients/test_quotas.py` deliver every line once the quota is raised.
 - The measurement has no catalog, which showed that listing the indexes, to drop deleted ones, held each round for 8 s. Both uses of the catalog now have a short timeout.
 - A request with no stored line added an all-zero entry for its key, and so caused a PUT. Such entries are skipped.
+
+## Measured cost
+
+These figures are from a development build on a busy 32-core machine. The last column is `cargo run -p dunlin-usage --example measure_usage`, which runs all nodes in one process.
+A table also reads the stored object, four at a time, which the first row omits. With the `cloud` profile that makes it 0.18 s for one client, 0.66 s for 16 and 3 s for 100.
+
+| | 9 nodes, 10 indexes | 9 nodes, 40,000 indexes | 1,560 nodes, 40,000 indexes |
+|---|---|---|---|
+| Table of all indexes; of one index; of a key that writes them all | 2-6; 1-2; 4-7 ms | 531-1,229; 1-6; 36-120 ms | |
+| One collection | 2-22 ms | 75-162 ms | 0.03 ms of CPU time per node when idle, 0.5 ms with 500 indexes on each, 2-4 ms with 6,400 |
+| Bytes that the busiest node receives in a collection | | | 5 KB when idle, otherwise up to 5 MB |
+| The stored object | | 1.0 MB | 1.0-1.1 MB |
+| Share of CPU samples during searches; during bulks | | 0.03-0.12%; 0.17-0.34% | |
