@@ -14,10 +14,11 @@ use dunlin_query::{
 };
 use dunlin_schema::{PathKind, ValueKind};
 use dunlin_searcher::{SearchCall, SearchIndex, SearchOptions, SearchTarget};
-use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::stream::{self, StreamExt};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
+use super::search_parts::search_parts;
 use crate::transport::request::read_resolve_options;
 use crate::transport::streaming::ResponseStream;
 use crate::transport::{Reply, Request};
@@ -222,11 +223,11 @@ pub(crate) async fn list_fields(
     memory: &MemoryReservation,
 ) -> Result<Vec<ListedIndex>> {
     let group_size = indexes.len().div_ceil(MAX_SEARCH_COUNT).clamp(1, CONCURRENT_INDEX_COUNT);
-    let listings = stream::iter(indexes)
-        .chunks(group_size)
-        .map(|group| list_index_group(request, group, filter, memory))
-        .buffered(CONCURRENT_SEARCH_COUNT.min(CONCURRENT_INDEX_COUNT / group_size));
-    Ok(listings.try_collect::<Vec<_>>().await?.into_iter().flatten().map(|(index, _)| index).collect())
+    let groups = stream::iter(indexes).chunks(group_size).collect().await;
+    let concurrency = CONCURRENT_SEARCH_COUNT.min(CONCURRENT_INDEX_COUNT / group_size);
+    let listings =
+        search_parts(groups, concurrency, |group| list_index_group(request, group, filter, memory)).await?;
+    Ok(listings.into_iter().flatten().map(|(index, _)| index).collect())
 }
 
 /// [`list_fields`] of the path's indexes, for callers that read no alias or setting. For one index name it rarely calls

@@ -11,5 +11,6 @@ mod large_pages;
 pub(crate) mod point_in_time;
 pub(crate) mod scroll;
 pub(crate) mod search;
+mod search_parts;
 pub(crate) mod surrounding;
 pub(crate) mod tasks;
