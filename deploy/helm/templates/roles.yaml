@@ -13,6 +13,7 @@
 {{- fail (printf "roles.%s.replicas (%v) exceeds roles.%s.maxReplicas (%v)" $role $settings.replicas $role $settings.maxReplicas) }}
 {{- end }}
 {{- $live := lookup "apps/v1" "Deployment" $.Release.Namespace $name }}
+{{- $isStarting := and (not $.Values.stopped) (dig "spec" "template" "spec" "schedulingGates" list $live | empty | not) }}
 ---
 apiVersion: apps/v1
 kind: Deployment
@@ -34,7 +35,6 @@ spec:
   strategy:
     type: RollingUpdate
     # After a stop all pods start at once. That strategy lasts until the next upgrade, so it must be safe for a restart.
-    {{- $isStarting := dig "spec" "template" "spec" "schedulingGates" list $live | empty | not }}
     rollingUpdate: {maxUnavailable: 0, maxSurge: {{ ternary "100%" "25%" $isStarting }}}
   {{- end }}
   selector:
@@ -47,6 +47,10 @@ spec:
         prometheus.io/port: "9200"
         # Otherwise the cache volume keeps Cluster Autoscaler from removing the machine.
         cluster-autoscaler.kubernetes.io/safe-to-evict: "true"
+        {{- with ternary $.Release.Revision (dig "spec" "template" "metadata" "annotations" "dunlin/start-revision" "" $live) $isStarting }}
+        # Gives each start a ReplicaSet that is newer than the stopped one, since a rolling update shrinks the oldest first.
+        dunlin/start-revision: {{ quote . }}
+        {{- end }}
     spec:
       serviceAccountName: {{ $.Values.serviceAccountName | quote }}
       # Service links would define DUNLIN_* variables, which Dunlin reads as options.
