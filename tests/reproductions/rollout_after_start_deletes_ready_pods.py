@@ -16,8 +16,9 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "operations"))
 
 from control_plane import start_control_plane
-from script_support import run_script
 from secured_cluster import REPOSITORY, wait_until
+
+from script_support import run_script
 
 CHART = os.environ.get("DUNLIN_CHART", str(REPOSITORY / "deploy/helm"))
 VALUES = "image=dunlin:test,store=s3://bucket/prefix,secretName=dunlin,allowPlainHttp=true"
