@@ -71,7 +71,7 @@ impl StaleKeys {
     ) -> Option<StaleKey> {
         let fallback = known
             .as_ref()
-            .map(|_| CachedAnswer::Stale)
+            .map(|known| CachedAnswer::Stale { read_time: known.read_time })
             .or(confirmed.as_ref().map(|_| CachedAnswer::Confirmed));
         let previous = known.map(|known| (known.key, known.confirmation_time)).into_iter().chain(confirmed);
         let previous = previous.max_by_key(|(_, time)| *time);

@@ -206,6 +206,7 @@ impl CatalogClient {
                 return waiters.for_each(|waiter| _ = waiter.sender.send(Err(error.clone())));
             }
         };
+        *self.0.confirmation_time.lock() = send_time;
         let (lookups, waiter_lists): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         let resolutions = self.cache_response(lookups, known_resolutions, response, (send_time, None));
         for (waiters, resolution) in waiter_lists.into_iter().zip(resolutions) {

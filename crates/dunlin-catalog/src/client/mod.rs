@@ -66,6 +66,8 @@ struct ClientState {
     peers: Mutex<Arc<PeerList>>,
     /// Set by a batch of reads that timed out, and cleared by one that succeeds.
     outage_deadline: Mutex<Option<MonotonicTime>>,
+    /// When the last batch of look-ups that succeeded was sent.
+    confirmation_time: Mutex<MonotonicTime>,
     /// By index, and whether the hot shard is its newest.
     growth_request_times: Mutex<HashMap<(IndexUuid, bool), MonotonicTime>>,
 }
@@ -126,6 +128,7 @@ impl CatalogClient {
                 tenant_semaphores: Mutex::default(),
                 peers: Mutex::default(),
                 outage_deadline: Mutex::default(),
+                confirmation_time: Mutex::default(),
                 growth_request_times: Mutex::default(),
             }),
             CallOptions::default(),

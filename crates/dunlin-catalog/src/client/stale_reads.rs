@@ -23,14 +23,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub const STALE_READ_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the owner gets before a cached answer is used. It outlasts a failover.
 const OWNER_TIMEOUT: Duration = Duration::from_secs(5);
-/// Replaces `OWNER_TIMEOUT` if there is a cached answer, and it is already stale or confirmed reads have timed out.
+/// Replaces `OWNER_TIMEOUT` if there is a cached answer, and confirmed reads have timed out or none has succeeded since it
+/// became stale.
 const OUTAGE_OWNER_TIMEOUT: Duration = Duration::from_millis(60);
 
 /// What a caller uses if the owner does not answer its stale read.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub enum CachedAnswer {
     Confirmed,
-    Stale,
+    Stale { read_time: MonotonicTime },
 }
 
 pub(super) struct StaleReads {
@@ -72,7 +73,11 @@ impl CatalogClient {
     ) -> Result<(R::Response, MonotonicTime)> {
         let (environment, request) = (&self.0.environment, StaleRead(request));
         environment.sleep(STALE_READ_DELAY).await;
-        let is_outage = fallback.is_some_and(|answer| answer == CachedAnswer::Stale || self.is_in_outage());
+        let is_outage = match fallback {
+            None => false,
+            Some(CachedAnswer::Stale { read_time }) if *self.0.confirmation_time.lock() <= read_time => true,
+            Some(_) => self.is_in_outage(),
+        };
         loop {
             let send_time = environment.get_monotonic_time();
             let deadline = send_time + if is_outage { OUTAGE_OWNER_TIMEOUT } else { OWNER_TIMEOUT };
@@ -139,7 +144,9 @@ impl CatalogClient {
         }
         let known_tag = known.as_ref().map(|known| known.tag);
         let request = ExclusiveLookupRequest { lookup: lookup.clone(), known_tag, tenant: self.1.tenant };
-        let fallback = read_time.map(|_| CachedAnswer::Stale).or(known_tag.map(|_| CachedAnswer::Confirmed));
+        let fallback = read_time
+            .map(|read_time| CachedAnswer::Stale { read_time })
+            .or(known_tag.map(|_| CachedAnswer::Confirmed));
         let result = self.read_stale_state(request, fallback).await;
         let stale_read_time = Some(self.0.environment.get_monotonic_time());
         match result {
