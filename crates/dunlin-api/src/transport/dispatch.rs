@@ -69,7 +69,8 @@ impl Api {
             false => self.dispatch_request(&head, write_policy, &mut body, connection).await,
         };
         connection.is_change_running.store(false, Ordering::Relaxed);
-        let reply = match result.or_else(|error| self.report_failure(&head, write_policy, error)) {
+        let reply = match result.or_else(|error| self.report_failure(&head, write_policy, connection, error))
+        {
             Err(error) if write_policy.on_transient_error == OnTransientError::TruncateResponse => {
                 connection
                     .has_unread_body
@@ -113,7 +114,13 @@ impl Api {
     }
 
     /// Counts a refusal, and formats `error` for the endpoint's protocol. An error closes the connection.
-    fn report_failure(&self, head: &Parts, write_policy: WritePolicy, error: Error) -> Result<Reply> {
+    fn report_failure(
+        &self,
+        head: &Parts,
+        write_policy: WritePolicy,
+        connection: &Connection,
+        error: Error,
+    ) -> Result<Reply> {
         let segments = decode_path(head.uri.path()).unwrap_or_default();
         let Ok(RouteMatch { endpoint, .. }) = find_route(&head.method, &head.headers, &segments) else {
             return Ok(Reply::from_error(&error));
@@ -121,10 +128,13 @@ impl Api {
         if error.kind.is_transient() {
             self.metrics.count_refusal(endpoint.access);
         }
+        let write_policy = write_policy.restrict_to(endpoint.access);
+        // No line causes these refusals, so a sender must keep its lines until the configuration is corrected.
+        let refuses_all_lines = connection.lacks_required_tls || self.get_clients().is_err();
+        let fails_transfer = write_policy.fails_transfer(&error)
+            || refuses_all_lines && write_policy.on_transient_error != OnTransientError::Report;
         match Protocol::from_endpoint(endpoint) {
-            Protocol::Elasticsearch if write_policy.restrict_to(endpoint.access).fails_transfer(&error) => {
-                Err(error)
-            }
+            Protocol::Elasticsearch if fails_transfer => Err(error),
             protocol => Ok(protocol.create_error_reply(&head.headers, error)),
         }
     }
@@ -288,7 +298,7 @@ impl Api {
                 if write_policy.fails_transfer(&error) {
                     return Err(error);
                 }
-                let mut reply = self.report_failure(head, write_policy, error)?;
+                let mut reply = self.report_failure(head, write_policy, connection, error)?;
                 reply.session = session;
                 return Ok(reply);
             }

@@ -49,6 +49,9 @@ async fn serves_https_renews_its_certificate_and_logs_no_secret() {
     let plain_client = client.with_node(0);
     plain_client.assert_error("GET /numbers/_count", "", 400, "use https://").await;
     plain_client.assert_error("GET /_ui", "", 400, "use https://").await;
+    let bulk = b"{\"create\":{}}\n{}\n";
+    let transfer = plain_client.try_receive_response("POST /_rsyslog/numbers/_bulk", bulk.into()).await;
+    assert!(transfer.unwrap().is_err(), "rsyslog discards its batch after a complete response");
     plain_client.fetch_json("GET /_ready", "").await;
     let mut outputs = vec![plain_client.send_request("GET /metrics", "").await.text];
     assert!(outputs[0].contains("dunlin_rpc_inbound_connections"));
