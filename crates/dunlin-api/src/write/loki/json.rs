@@ -39,7 +39,7 @@ fn convert_stream(
     document: &mut Vec<u8>,
     conversion: &mut Conversion,
 ) -> Result<()> {
-    let (mut labels, mut entries) = (None, None);
+    let (mut labels, mut entries, mut has_unknown_member) = (None, None, false);
     read_members(cursor, |key, cursor| {
         match key {
             "stream" | "labels" => labels = Some(read_labels(cursor.read_raw_value(), conversion)?),
@@ -48,10 +48,17 @@ fn convert_stream(
             }
             // The labels may follow.
             "values" | "entries" => entries = Some(cursor.read_raw_value()),
-            _ => _ = cursor.read_raw_value(),
+            _ => {
+                // Loki's own struct for a stream has a `hash`.
+                has_unknown_member |= key != "hash";
+                cursor.read_raw_value();
+            }
         }
         Ok(())
     })?;
+    if has_unknown_member && entries.is_none() {
+        return Err(format_error!(Parsing, "a stream has an unknown member and no [values]"));
+    }
     let Some(cursor) = &mut entries.map(DocumentCursor::from_text) else { return Ok(()) };
     let stream = Stream::new(labels.unwrap_or_else(|| Ok(LabelSet::new())), conversion);
     enter_container(cursor, b'[', "an array of entries")?;

@@ -69,7 +69,13 @@ fn an_invalid_entry_fails_alone_and_invalid_syntax_fails_the_request() {
     let body = b"{\"streams\":[{\"values\":[[\"soon\",\"a\"],[\"1\"],[\"1\",\"\xff\"]]}]}";
     let (documents, failure_count) = convert_body(body, true).unwrap();
     assert_eq!((&documents[0]["message"], failure_count), (&json!("\u{fffd}"), 2));
-    for body in ["", r#"{"streams":["#, r#"{"streams":["secret"]}"#, r#"{"message":"secret"}"#] {
+    for body in [
+        "",
+        r#"{"streams":["#,
+        r#"{"streams":["secret"]}"#,
+        r#"{"message":"secret"}"#,
+        r#"{"streams":[{"Values":[["1","secret"]]}]}"#,
+    ] {
         let error = convert_body(body.as_bytes(), true).unwrap_err();
         assert!(error.kind == ErrorKind::Parsing && !error.message.contains("secret"), "{error}");
     }
