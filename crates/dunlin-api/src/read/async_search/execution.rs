@@ -9,6 +9,7 @@ use dunlin_dsl::{ParsedSearch, ResponseMetadata};
 use dunlin_searcher::{ProgressReceiver, ProgressReport, SearchCall, SearchResponse};
 use tokio::sync::mpsc;
 
+use super::deletion_check::DeletionCheck;
 use super::registry::SearchHandle;
 use crate::transport::Request;
 use crate::transport::detached::DetachedRequest;
@@ -63,7 +64,11 @@ impl BackgroundSearch {
         })?;
         let (shard_count, failed_shard_count) = (response.shard_count, response.failures.len() as u32);
         let is_complete = failed_shard_count == 0 && !response.timed_out;
+        // A point in time keeps its deleted documents.
+        let deletion_check = DeletionCheck::new(request, &response, self.search.point_in_time.is_none())?;
         let body = self.write_response(request, response, false).await?;
+        self.handle.reserve_response(body.len() + deletion_check.count_bytes())?;
+        self.handle.deletion_check.get_or_init(|| deletion_check);
         self.handle.state.send_modify(|state| {
             (state.shard_count, state.failed_shard_count, state.is_complete) =
                 (shard_count, failed_shard_count, is_complete);

@@ -2,6 +2,7 @@
 //!
 //! Invariants: an id is valid only for the API key that submitted it. A response that may lack anything has `is_partial`.
 
+mod deletion_check;
 mod execution;
 mod registry;
 
@@ -19,6 +20,7 @@ use dunlin_protocol::Rpc;
 use http::StatusCode;
 use tokio::sync::oneshot;
 
+use self::deletion_check::CHECK_TIMEOUT;
 use self::execution::BackgroundSearch;
 pub(crate) use self::registry::AsyncSearches;
 use self::registry::{DeletionRequest, PollRequest, SearchState, create_missing_error};
@@ -195,7 +197,7 @@ pub(crate) async fn serve_result(request: &Request<'_>) -> Result<Reply> {
     let (timeout, keep_alive) = (read_wait_timeout(request, Duration::ZERO)?, read_keep_alive(request)?);
     let permissions = Some(request.principal.permissions.clone());
     let create_call = |search_number| PollRequest { search_number, keep_alive, timeout, permissions };
-    let state = call_holder(request, timeout, create_call).await?;
+    let state = call_holder(request, timeout.max(CHECK_TIMEOUT), create_call).await?;
     if request.find_parameter("typed_keys").is_some()
         && request.read_flag("typed_keys")? != state.has_typed_keys
     {

@@ -4,7 +4,7 @@
 //! tenant until then.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 
+use super::deletion_check::DeletionCheck;
 use crate::security::Permissions;
 use crate::transport::Request;
 
@@ -70,6 +71,7 @@ struct Entry {
     tenant: u64,
     permissions: Permissions,
     state: watch::Sender<SearchState>,
+    deletion_check: Arc<OnceLock<DeletionCheck>>,
     report_sender: mpsc::Sender<ProgressReport>,
     _task: TaskGuard,
 }
@@ -78,6 +80,8 @@ struct Entry {
 pub(super) struct SearchHandle {
     pub search_number: u64,
     pub state: watch::Sender<SearchState>,
+    /// Set before `state` has the final response.
+    pub deletion_check: Arc<OnceLock<DeletionCheck>>,
     /// In the registry's budget and in the node's.
     reservations: [MemoryReservation; 2],
 }
@@ -111,7 +115,7 @@ impl AsyncSearches {
         let [polled, deleted, reported] = [(); 3].map(|()| searches.clone());
         server.register_handler(move |call: PollRequest| {
             let searches = polled.clone();
-            async move { searches.poll_search(call).await }
+            async move { searches.poll_and_check_search(call).await }
         });
         server.register_handler(move |call: DeletionRequest| {
             std::future::ready(deleted.remove_search(call.search_number).ok_or_else(create_missing_error))
@@ -144,7 +148,13 @@ impl AsyncSearches {
         });
         let search_number = self.environment.generate_random_u64();
         let reservations = [self.budget.create_reservation(tenant), request.reserve_memory(0)?];
-        let handle = Arc::new(SearchHandle { search_number, state: state.clone(), reservations });
+        let deletion_check = Arc::<OnceLock<_>>::default();
+        let handle = Arc::new(SearchHandle {
+            search_number,
+            state: state.clone(),
+            deletion_check: deletion_check.clone(),
+            reservations,
+        });
         handle.reserve_response(0)?;
         let mut entries = self.entries.lock();
         let is_running =
@@ -172,7 +182,10 @@ impl AsyncSearches {
             searches.remove_search(search_number);
         });
         let permissions = request.principal.permissions.clone();
-        entries.insert(search_number, Entry { tenant, permissions, state, report_sender, _task });
+        entries.insert(
+            search_number,
+            Entry { tenant, permissions, state, deletion_check, report_sender, _task },
+        );
         Ok(search_number)
     }
 
@@ -189,6 +202,24 @@ impl AsyncSearches {
     pub(super) fn remove_search(&self, search_number: u64) -> Option<()> {
         let entry = self.entries.lock().remove(&search_number);
         entry.map(drop)
+    }
+
+    /// Removes a search that had completed before `call`, and fails, if one of its indexes or hits has been deleted.
+    async fn poll_and_check_search(&self, call: PollRequest) -> Result<SearchState> {
+        let search_number = call.search_number;
+        let check = self.entries.lock().get(&search_number).map(|entry| entry.deletion_check.clone());
+        let check = check.filter(|check| call.permissions.is_some() && check.get().is_some());
+        let state = self.poll_search(call).await?;
+        if let Some(check) = check.as_deref().and_then(OnceLock::get)
+            && check.detect_deletion(&self.environment).await
+        {
+            self.remove_search(search_number);
+            return Err(format_error!(
+                NotFound,
+                "an index or a hit of the async search has been deleted or replaced; submit it again"
+            ));
+        }
+        Ok(state)
     }
 
     pub(super) async fn poll_search(&self, call: PollRequest) -> Result<SearchState> {
