@@ -3,8 +3,6 @@
 Trigger: the searcher is killed while an HTTP/1.0 client reads a response of 90 MB. The control uses HTTP/1.1.
 """
 
-# Expected failure: always
-
 import http.client
 import socket
 from collections.abc import Iterator

@@ -206,11 +206,12 @@ impl QueryRun<'_> {
         } else {
             2 * byte_count + self.request.body.len() * QUERY_PARSING_WEIGHT
         };
-        let (format, took_milliseconds) = (self.format, self.request.get_elapsed_milliseconds());
+        let (format, start_time) = (self.format, self.request.start_time);
         let write_body = move || {
             let Some(table) = plan.searches[index].compute_table(response, &mut misfits)? else {
                 return Ok(None);
             };
+            let took_milliseconds = start_time.elapsed().as_millis() as u64;
             let body = dunlin_esql::write_table(&plan, &table, format, took_milliseconds)?;
             Ok(Some((body, plan.list_warnings(&table, misfits))))
         };

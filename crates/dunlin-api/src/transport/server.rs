@@ -2,6 +2,7 @@
 //!
 //! When a client disconnects, its request's future is dropped, which cancels a search.
 
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -12,10 +13,12 @@ use dunlin_core::{CpuPriority, Environment, Result, TaskGuard, format_error};
 use dunlin_node::{Node, NodeClients};
 use futures::TryFutureExt;
 use futures::future::Abortable;
+use hyper::body::Body;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
+use rustix::net::sockopt::set_socket_linger;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{oneshot, watch};
@@ -119,8 +122,6 @@ pub(crate) struct Connection {
     pub is_change_running: AtomicBool,
     /// A streamed response has been started and not finished.
     pub has_incomplete_response: AtomicBool,
-    /// The latest request's response has no chunks that could mark its end.
-    pub is_http_1_0: AtomicBool,
     pub lacks_required_tls: bool,
     /// Passes one part of a streamed response from its handler to its body.
     pub pending_part: Mutex<Option<http::Response<Bytes>>>,
@@ -142,7 +143,6 @@ impl Connection {
             has_unread_body: AtomicBool::new(false),
             is_change_running: AtomicBool::new(false),
             has_incomplete_response: AtomicBool::new(false),
-            is_http_1_0: AtomicBool::new(false),
             lacks_required_tls,
         }
     }
@@ -256,12 +256,7 @@ async fn serve_connection(
     let Some(connection) = serve_requests(api.clone(), &mut stream, entry, &mut stop_receiver).await else {
         return;
     };
-    if connection.has_incomplete_response.load(Ordering::Relaxed)
-        && connection.is_http_1_0.load(Ordering::Relaxed)
-    {
-        // In HTTP/1.0 an orderly close ends the body, so only a reset tells the client that it is incomplete.
-        let _ = stream.set_zero_linger();
-    } else if connection.has_unread_body.load(Ordering::Relaxed) {
+    if connection.has_unread_body.load(Ordering::Relaxed) {
         super::discard::discard_input(&stream).await;
     }
 }
@@ -273,6 +268,9 @@ async fn serve_requests(
     (permit, account): (ConnectionPermit, Arc<ConnectionAccount>),
     stop_receiver: &mut watch::Receiver<bool>,
 ) -> Option<Arc<Connection>> {
+    // SAFETY: `stream` is borrowed, and so stays open, until this function returns. `socket` does not outlive it.
+    let socket = unsafe { BorrowedFd::borrow_raw(stream.as_raw_fd()) };
+    let resets_on_close = &AtomicBool::new(false);
     let (idle_timeout, meter) = (api.config.idle_timeout, &Arc::new(ReadMeter::new(account.create_charge())));
     let (stream, is_encrypted): (Box<dyn ByteStream + '_>, _) = match &api.config.tls_identity {
         None => (Box::new(stream), false),
@@ -298,16 +296,23 @@ async fn serve_requests(
     let service = service_fn(|request: http::Request<_>| {
         meter.begin_phase(ReadPhase::Body);
         let request = request.map(|incoming| IncomingBody::Socket(incoming, meter.clone()));
-        connection.is_http_1_0.store(request.version() == http::Version::HTTP_10, Ordering::Relaxed);
+        let is_http_1_0 = request.version() == http::Version::HTTP_10;
         let (api, handler_connection) = (api.clone(), connection.clone());
         let opaque_id = request.headers().get(OPAQUE_ID_HEADER).cloned();
         // Boxed, so that an idle connection does not hold the memory of a request.
         let handler = Box::pin(async move { api.serve_request(request, &handler_connection).await });
-        let response = ResponseBody::start_response(handler, connection.clone()).map_ok(|mut response| {
-            meter.begin_phase(ReadPhase::Head);
-            response.headers_mut().extend(opaque_id.map(|id| (OPAQUE_ID_HEADER, id)));
-            response
-        });
+        let response =
+            ResponseBody::start_response(handler, connection.clone()).map_ok(move |mut response| {
+                meter.begin_phase(ReadPhase::Head);
+                // In HTTP/1.0 an orderly close ends such a body. With a linger time of 0, the kernel resets the connection
+                // instead, also if this process is killed.
+                if is_http_1_0 && response.body().size_hint().exact().is_none() {
+                    resets_on_close.store(true, Ordering::Relaxed);
+                    let _ = set_socket_linger(socket, Some(Duration::ZERO));
+                }
+                response.headers_mut().extend(opaque_id.map(|id| (OPAQUE_ID_HEADER, id)));
+                response
+            });
         stream.run_while_connected(response)
     });
     let mut builder = http1::Builder::new();
@@ -325,6 +330,12 @@ async fn serve_requests(
             (&mut server).await
         }
     };
+    if resets_on_close.load(Ordering::Relaxed)
+        && result.is_ok()
+        && !connection.has_incomplete_response.load(Ordering::Relaxed)
+    {
+        let _ = set_socket_linger(socket, None);
+    }
     // HTTP/2 is recognized by the failure to parse its preface, which costs an HTTP/1.1 connection nothing.
     if result.is_err_and(|error| error.is_parse_version_h2()) {
         meter.end_metering();
