@@ -780,6 +780,11 @@ def test_esql_chart_shows_measures_and_gaps(secured: SecuredCluster, page: Page)
         run_query(commands)
         assert page.locator("#analysis .term").all_text_contents() == bars, commands
         expect(page.locator("#analysis svg")).to_have_count(0)
+    run_query("STATS ratio = COUNT(*) / 250.0 BY BUCKET(@timestamp, 1 minute)")
+    assert page.locator("#analysis svg text").all_text_contents()[:3] == ["0", "0.002", "0.004"]
+    run_query('STATS change = SUM(CASE(service == "a", -1, 3)) BY service | SORT service')
+    bar_styles = [bar.get_attribute("style") for bar in page.locator("#analysis .term").all()]
+    assert bar_styles == ["--start: 0%; --share: 25%;", "--start: 25%; --share: 100%;"]
     run_query("EVAL exact = 4264.459999999992 | STATS largest = MAX(exact) BY exact")
     assert list_table_cells(page) == ["4264.46", "4264.459999999992"]
 
@@ -928,9 +933,8 @@ def test_histogram_bar_keeps_now_of_the_query(secured: SecuredCluster, page: Pag
         ("keyword", [60, 5000]),
         ("keyword", [-600, 5000]),
         ("keyword", [-600, 60]),
-        pytest.param(
-            "keyword", [-600, 60, 5000], marks=pytest.mark.xfail(strict=True, raises=AssertionError)
-        ),
+        ("keyword", [-600, 60, 5000]),
+        ("keyword", [-600, 5000, 5001]),
     ],
 )
 def test_pattern_counts_lines_under_rare_mappings(

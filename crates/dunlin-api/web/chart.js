@@ -13,7 +13,7 @@ export const SERIES_COUNT = 6;
 
 /** @param {number} value Not negative. */
 function roundUpAxisLimit(value) {
-  const magnitude = 10 ** Math.floor(Math.log10(Math.max(value, 1)));
+  const magnitude = 10 ** Math.floor(Math.log10(value || 1));
   return magnitude * ([1, 2, 4, 6, 8].find((step) => step * magnitude >= value) ?? 10);
 }
 

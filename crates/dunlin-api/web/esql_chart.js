@@ -31,12 +31,17 @@ function listLabels(row, keys) {
  */
 function createBarChart(values, keys, { name, index }) {
   const rows = values.slice(0, MAX_BAR_COUNT);
-  const maxValue = Math.max(...rows.map((row) => Math.abs(Number(row[index])) || 0));
-  const bars = rows.map((row) => {
+  const numbers = rows.map((row) => Number(row[index]) || 0);
+  const [minValue, maxValue] = [Math.min(0, ...numbers), Math.max(0, ...numbers)];
+  const formatPosition = (/** @type {number} */ value) =>
+    `${(100 * (value - minValue)) / (maxValue - minValue) || 0}%`;
+  const bars = rows.map((row, position) => {
     const text = typeof row[index] === "number" ? formatCompact(row[index]) : formatCell(row[index]);
     const label = createElement("span", "value", listLabels(row, keys).join(", "));
     const bar = createElement("div", "term", label, text);
-    bar.style.setProperty("--share", `${(100 * Math.abs(Number(row[index]))) / maxValue || 0}%`);
+    // A bar extends from 0 to its value.
+    bar.style.setProperty("--start", formatPosition(Math.min(numbers[position], 0)));
+    bar.style.setProperty("--share", formatPosition(Math.max(numbers[position], 0)));
     return bar;
   });
   const note = rows.length < values.length ? `, first ${rows.length} rows` : "";

@@ -44,14 +44,18 @@ async function loadPatterns(state, signal) {
   const { fields, columnFields } = await fetchFields(state.index, signal);
   const names = MESSAGE_FIELDS.filter((name) => columnFields.has(name));
   const bothWindows = { ...state, from: formatTime(Math.min(Math.max(2 * from - to, 0), from)) };
-  const [start, end] = [from, to].map((time) => `TO_DATETIME("${new Date(time).toISOString()}")`);
+  // Without its `Z`, a bound sorts before the text of an equal time.
+  const [start, end] = [from, to].map((time) => new Date(time).toISOString().slice(0, -1));
+  const isAfterStart = `@timestamp >= TO_DATETIME("${start}Z")`;
   /** @param {string} isCurrent */
   const fetchPatterns = (isCurrent) =>
     fetchTable(createPatternQuery(state.index, names, isCurrent), bothWindows, signal);
-  const table = await fetchPatterns(`@timestamp >= ${start}`);
-  // The target of an alias can have several values, whose comparison is null. `MV_MAX` takes 10 times as long.
+  const table = await fetchPatterns(isAfterStart);
+  // The target of an alias can have several values, whose comparison is null. One of them is in the window unless its
+  // bounds are adjacent among the sorted values. That query takes over 10 times as long.
   const hasSeveralTimes = table.values.some(([uncountedCount]) => uncountedCount > 0);
-  const hasCurrentTime = `MV_MIN(@timestamp) >= ${start} OR MV_MAX(@timestamp) >= ${start} AND MV_MAX(@timestamp) < ${end}`;
+  const sortedTimes = `MV_SORT(MV_APPEND(TO_STRING(@timestamp), ["${start}", "${end}"]))`;
+  const hasCurrentTime = `COALESCE(${isAfterStart}, NOT CONTAINS(MV_CONCAT(${sortedTimes}, " "), "${start} ${end}"))`;
   const { values, took } = hasSeveralTimes ? await fetchPatterns(hasCurrentTime) : table;
   const hints = listHints(state, fields, 1, values.length);
   if (names.length === 0) hints.push(`"${state.index}" has none of the fields ${MESSAGE_FIELDS.join(", ")}.`);
