@@ -13,8 +13,7 @@ use serde_json::json;
 use super::action::{Action, ActionKind, split_rsyslog_action};
 use super::plan::{CompletedWrite, WritePlan, repair_body, reserve_write_memory};
 use super::receipt::{ReceiptFormat, write_failure};
-use super::text::decode_text;
-use super::write_index::ROUTE_PIN_HEADER;
+use super::write_index::split_route_pin;
 use crate::transport::response::create_validation_error;
 use crate::transport::{Reply, Request};
 
@@ -24,7 +23,8 @@ const MAX_UNRESERVED_BYTES: usize = 6 << 20;
 const RESPONSE_BYTES_PER_ITEM: usize = 224;
 
 pub(crate) async fn serve_bulk(request: &Request<'_>) -> Result<Reply> {
-    let ((body, _memory), now) = (repair_body(request, request.body.clone())?, request.get_wall_time());
+    let (route_pin, body) = split_route_pin(request)?;
+    let ((body, _memory), now) = (repair_body(request, body)?, request.get_wall_time());
     let defaults = Action::read_url(request, ActionKind::Index)?;
     let count_actions = || memchr::memchr_iter(b'\n', &body).count() / 2;
     let parse_memory = (body.len() > MAX_UNRESERVED_BYTES)
@@ -32,8 +32,7 @@ pub(crate) async fn serve_bulk(request: &Request<'_>) -> Result<Reply> {
         .transpose()?;
     let mut plan = request.run_sized_job(body.len(), move || parse_bulk(&body, &defaults, now)).await?;
     drop(parse_memory);
-    plan.route_pin =
-        request.head.headers.get(ROUTE_PIN_HEADER).map(|value| decode_text(value.as_bytes()).into());
+    plan.route_pin = route_pin;
     let completed = plan.execute(request).await?;
     if let Some(pin) = &completed.route_pin {
         return Ok(Reply::from_json(json!({"route_pin": pin})));

@@ -41,7 +41,7 @@ pub(crate) struct WritePlan {
     now: Timestamp,
     /// Of the documents that are no slices of the request body.
     pub(super) converted_bytes: usize,
-    /// The value of `ROUTE_PIN_HEADER`.
+    /// See `split_route_pin`.
     pub(super) route_pin: Option<String>,
     /// The ascending indexes of the items of `write` that have both an id and a routing value.
     routed_items: Vec<usize>,

@@ -6,26 +6,29 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use dunlin_catalog::{AutoCreate, ResolveOptions};
 use dunlin_core::codec::RecordFormat;
 use dunlin_core::{HashMap, IndexUuid, Result, Timestamp, format_error};
 use dunlin_protocol::IndexMetadata;
 use dunlin_router::{BulkWrite, TargetName};
-use futures::future::try_join_all;
+use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::staged_item::is_append;
+use super::text::decode_text;
 use crate::index_names::evaluate_name;
 use crate::security::Privileges;
 use crate::transport::{Reply, Request};
 
 pub(crate) const PIN_PARAMETER: &str = "write_index_pin";
 const PIN_FORMAT: RecordFormat = RecordFormat { name: PIN_PARAMETER, magic: *b"DLWI", version: 1 };
-pub(super) const ROUTE_PIN_HEADER: &str = "x-dunlin-route-pin";
+const ROUTE_PIN_HEADER: &str = "x-dunlin-route-pin";
 const ROUTE_PIN_FORMAT: RecordFormat = RecordFormat { name: ROUTE_PIN_HEADER, magic: *b"DLRP", version: 1 };
-/// Proxies limit a header to 8 KiB. Further aliases are not pinned.
-const MAX_ROUTE_PIN_BYTES: usize = 5 << 10;
+/// Bounds the time that verifying a pin takes. It holds about 40,000 aliases.
+const MAX_ROUTE_PIN_BYTES: usize = 4 << 20;
+const CONCURRENT_RESOLUTION_COUNT: usize = 128;
 const PIN_LIFETIME: Duration = Duration::from_hours(24);
 
 #[derive(Serialize, Deserialize)]
@@ -104,7 +107,11 @@ impl Routes {
         let pin: Option<(Timestamp, Vec<Pin>)> = (text != "none").then(decode_pin).transpose()?;
         let pin = pin.filter(|(time, _)| now < time.saturating_add(PIN_LIFETIME.as_nanos() as i64));
         let (is_issued, (time, pins)) = (pin.is_some(), pin.unwrap_or((now, Vec::new())));
-        let targets = try_join_all(pins.iter().map(|pin| pin.resolve_target(request))).await?;
+        let targets: Vec<_> = stream::iter(0..pins.len())
+            .map(|position| pins[position].resolve_target(request))
+            .buffered(CONCURRENT_RESOLUTION_COUNT)
+            .try_collect()
+            .await?;
         let targets = pins.iter().map(|pin| pin.alias.clone()).zip(targets).collect();
         Ok(Self { time, is_issued, pins, targets })
     }
@@ -117,11 +124,7 @@ impl Routes {
     ) -> Result<Option<String>> {
         let mut is_extended = false;
         for (TargetName { name, auto_create }, index) in routed_targets {
-            let pin_bytes: usize =
-                self.pins.iter().map(|pin| pin.alias.len() + pin.index_name.len() + 24).sum();
-            let needs_pin = *name != index.name
-                && !matches!(auto_create, AutoCreate::RequireUuid(_))
-                && pin_bytes < MAX_ROUTE_PIN_BYTES;
+            let needs_pin = *name != index.name && !matches!(auto_create, AutoCreate::RequireUuid(_));
             self.pins.extend(needs_pin.then(|| Pin::new(name, index, self.time)));
             is_extended |= needs_pin || !self.is_issued;
         }
@@ -132,7 +135,24 @@ impl Routes {
     }
 }
 
-/// Replaces the pinned alias among the authorized targets of `write`. `route_pin` is the value of `ROUTE_PIN_HEADER`.
+/// Returns the route pin of a bulk, and the rest of its body. Since proxies limit a header to 8 KiB, the value `body`
+/// of `ROUTE_PIN_HEADER` means that the first line is the pin.
+pub(super) fn split_route_pin(request: &Request) -> Result<(Option<String>, Bytes)> {
+    let body = &request.body;
+    let Some(value) = request.head.headers.get(ROUTE_PIN_HEADER) else { return Ok((None, body.clone())) };
+    if value != "body" {
+        return Ok((Some(decode_text(value.as_bytes()).into()), body.clone()));
+    }
+    let length = memchr::memchr(b'\n', &body[..body.len().min(MAX_ROUTE_PIN_BYTES)]).ok_or_else(|| {
+        format_error!(
+            InvalidArgument,
+            "[{ROUTE_PIN_HEADER}] is [body], but no line ends within the first {MAX_ROUTE_PIN_BYTES} bytes"
+        )
+    })?;
+    Ok((Some(decode_text(body[..length].trim_ascii_end()).into()), body.slice(length + 1..)))
+}
+
+/// Replaces the pinned alias among the authorized targets of `write`. `route_pin` is from [`split_route_pin`].
 pub(super) async fn apply_pins(
     request: &Request<'_>,
     route_pin: Option<&str>,

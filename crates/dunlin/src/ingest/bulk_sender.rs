@@ -81,8 +81,8 @@ async fn fetch_write_index(client: &ClusterClient, index: &str) -> Result<WriteI
     client.post_json(&[index, "_write_index"], "", String::new()).await.context("cannot write to --index")
 }
 
-fn format_bulk(documents: &[(u64, String)], id_prefix: &str) -> String {
-    let mut body = String::new();
+fn format_bulk(route_pin: Option<&RoutePin>, documents: &[(u64, String)], id_prefix: &str) -> String {
+    let mut body = route_pin.map_or_else(String::new, |pin| format!("{}\n", pin.token));
     for (number, document) in documents {
         let _ = writeln!(body, "{{\"create\":{{\"_id\":\"{id_prefix}-{number}\"}}}}\n{document}");
     }
@@ -123,10 +123,10 @@ impl<'a> BulkSender<'a> {
                 self.window.acquire_permit(documents.iter().map(|(_, document)| document.len())).await;
             let schedule = schedule.get_or_insert_with(|| client.create_retry_schedule());
             let line_count = permit.document_count;
-            let body = format_bulk(&documents[..line_count], &self.id_prefix);
+            let body = format_bulk(route_pin.as_ref(), &documents[..line_count], &self.id_prefix);
             let request = client.create_post_request(&[name, "_bulk"], &query, body);
             let request =
-                request.header("x-dunlin-route-pin", route_pin.as_ref().map_or("none", |pin| &pin.token));
+                request.header("x-dunlin-route-pin", if route_pin.is_some() { "body" } else { "none" });
             let result = client.send_attempt(request.header("x-dunlin-id-window", "true"), usize::MAX).await;
             permit.record_outcome(result.is_ok());
             match result {

@@ -68,3 +68,25 @@ async fn route_pin_fixes_the_indexes_that_a_pipeline_chooses() {
     client.fetch_json("PUT /app-2", json!({"aliases": {"app": {}}})).await;
     assert_eq!(list_item_statuses(&send_bulk(pin).await), json!([409, 409]));
 }
+
+#[tokio::test]
+async fn route_pin_in_the_body_covers_hundreds_of_aliases() {
+    const ALIAS_COUNT: usize = 300;
+    let (_cluster, client) = start_secured_cluster().await;
+    put_pipeline(&client, "route", json!([{"set": {"field": "_index", "copy_from": "target"}}])).await;
+    let names = Vec::from_iter((0..ALIAS_COUNT).map(|number| format!("service-{number}")));
+    let aliases = Value::from_iter(names.iter().map(|name| (name.clone(), json!({}))));
+    client.fetch_json("PUT /app-1", json!({"aliases": aliases})).await;
+    client.fetch_json("PUT /entry", json!({"settings": {"default_pipeline": "route"}})).await;
+    let format_line = |name| format!("{}\n{}\n", json!({"create": {"_id": name}}), json!({"target": name}));
+    let bulk = String::from_iter(names.iter().map(format_line));
+    let send_bulk = async |header, body: &String| {
+        client.with_header("x-dunlin-route-pin", header).fetch_json("POST /entry/_bulk", body).await
+    };
+    let pinned_bulk = format!("{}\n{bulk}", send_bulk("none", &bulk).await["route_pin"].as_str().unwrap());
+    assert_eq!(list_item_statuses(&send_bulk("body", &pinned_bulk).await), json!(vec![201; ALIAS_COUNT]));
+
+    client.fetch_json("DELETE /app-1/_alias/service-*", "").await;
+    client.fetch_json("PUT /app-2", json!({"aliases": aliases})).await;
+    assert_eq!(list_item_statuses(&send_bulk("body", &pinned_bulk).await), json!(vec![409; ALIAS_COUNT]));
+}
