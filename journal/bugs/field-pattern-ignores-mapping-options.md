@@ -9,3 +9,4 @@
   The right answer needs each analyzer's tokens in the segments, and the sources of a `copy_to`, which a stored mapping does not keep.
 - **Test.** `an_unsupported_option_fails_only_deletions_and_queries_that_name_its_field`. The script is expected to fail for `*`.
 - **Regression,** found by an independent model's test: a pattern in one index's `query.default_field` failed every search without a field. Such a pattern is exempt (`default_field_pattern_fails_every_search.py`).
+  A second test found that exemption missing for a dynamic template's field, and that a default field with a boost or from a template was refused like a name in the request. The check now has the exemption itself, and a default name that would be refused is read as a pattern. A deletion still refuses them (`default_field_option_fails_every_search.py`).

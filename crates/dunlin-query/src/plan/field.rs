@@ -14,7 +14,7 @@ use crate::conversion::Conversion;
 use crate::{BoundSchema, Literal, TIMESTAMP_FIELD, Value};
 
 pub(crate) const KEYWORD: Conversion = Conversion::Keyword { ignore_above: None };
-const UNSUPPORTED_METADATA_FIELDS: [&str; 7] =
+pub(super) const UNSUPPORTED_METADATA_FIELDS: [&str; 7] =
     ["_id", "_seq_no", "_version", "_routing", "_source", "_field_names", "_ignored"];
 
 /// Where the values of a field are stored.

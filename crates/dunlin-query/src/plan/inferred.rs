@@ -326,7 +326,7 @@ impl Compiler<'_> {
             if let Some(declaration) =
                 schema.find_declaration(path).filter(|_| matches_wildcard(&fields.pattern, path))
             {
-                super::pattern::check_pattern_option(&fields.pattern, path, declaration, predicate)?;
+                self.check_pattern_option(&fields.pattern, path, declaration, predicate)?;
             }
             (path, field).hash(&mut self.resolver.hasher);
             let node = match nodes.get(&field) {

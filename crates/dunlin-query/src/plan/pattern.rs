@@ -4,11 +4,13 @@ use std::collections::hash_map::Entry;
 use std::hash::Hash;
 use std::sync::Arc;
 
-use dunlin_core::{HashMap, HashSet, Result, matches_wildcard};
+use dunlin_core::{ErrorKind, HashMap, HashSet, Result, matches_wildcard};
 use dunlin_schema::{FieldMapping, Mapping, PathRule, RuleEffect, ValueOptions};
 
 use super::Compiler;
-use super::field::{FieldClass, KEYWORD, KEYWORD_SUFFIX, Source, create_option_error};
+use super::field::{
+    FieldClass, KEYWORD, KEYWORD_SUFFIX, Source, UNSUPPORTED_METADATA_FIELDS, create_option_error,
+};
 use super::node::{Node, PatternFields, SelectedFields};
 use crate::conversion::Conversion;
 use crate::*;
@@ -38,28 +40,29 @@ pub(super) fn split_boost(text: &str) -> (&str, f32) {
     text.rsplit_once('^').and_then(|(name, boost)| Some((name, boost.parse().ok()?))).unwrap_or((text, 1.0))
 }
 
-/// Fails if `pattern`, which selects the field `name`, would miss matches for lack of its option, as that name does. A
-/// search of all or the default fields does not, since one field would then fail every search without a field.
-pub(super) fn check_pattern_option(
-    pattern: &str,
-    name: &str,
-    field: &FieldMapping,
-    predicate: &Predicate,
-) -> Result<()> {
-    let changes_matches = |option: &&String| {
-        ["analyzer:", "search_analyzer:", "search_quote_analyzer:", "null_value:", "copy_to"]
-            .iter()
-            .any(|name| option.starts_with(name))
-    };
-    match field.unsupported_option.as_ref().filter(changes_matches) {
-        Some(option) if pattern.contains(|character| character != '*') && *predicate != Predicate::Exists => {
-            Err(create_option_error(name, option))
-        }
-        _ => Ok(()),
-    }
-}
-
 impl Compiler<'_> {
+    /// Fails if `pattern`, which selects the field `name`, would miss matches for lack of its option, as that name does. A
+    /// search of all or the default fields does not, since one field would then fail every search without a field.
+    pub(super) fn check_pattern_option(
+        &self,
+        pattern: &str,
+        name: &str,
+        field: &FieldMapping,
+        predicate: &Predicate,
+    ) -> Result<()> {
+        let changes_matches = |option: &&String| {
+            ["analyzer:", "search_analyzer:", "search_quote_analyzer:", "null_value:", "copy_to"]
+                .iter()
+                .any(|name| option.starts_with(name))
+        };
+        let Some(option) = field.unsupported_option.as_ref().filter(changes_matches) else { return Ok(()) };
+        let mut default_fields = self.resolver.get_mapping().get_default_fields().into_iter().flatten();
+        let is_exempt = *predicate == Predicate::Exists
+            || pattern.bytes().all(|byte| byte == b'*')
+            || !self.is_deletion && default_fields.any(|text| split_boost(text).0 == pattern);
+        if is_exempt { Ok(()) } else { Err(create_option_error(name, option)) }
+    }
+
     /// The fields of each pattern of `query`, with its boost.
     pub(super) fn select_boosted_fields(
         &mut self,
@@ -77,9 +80,25 @@ impl Compiler<'_> {
             let (names, others): (Vec<_>, Vec<_>) = defaults.iter().map(String::as_str).partition(is_plain);
             selected
                 .push((1.0, self.select_pattern_fields("", &names.into_iter().collect(), &query.predicate)?));
-            patterns = Vec::from_iter(
-                others.into_iter().map(split_boost).map(|(name, boost)| FieldPattern::new(name, boost)),
-            );
+            patterns.clear();
+            for (name, boost) in others.into_iter().map(split_boost) {
+                // A name fails for an unsupported option, which a pattern approximates.
+                let has_unsupported_option = !self.is_deletion
+                    && !name.contains('*')
+                    && !UNSUPPORTED_METADATA_FIELDS.contains(&name)
+                    && self
+                        .resolver
+                        .resolve_name(name)
+                        .is_err_and(|error| error.kind == ErrorKind::Unsupported);
+                if has_unsupported_option {
+                    selected.push((
+                        boost,
+                        self.select_pattern_fields(name, &HashSet::default(), &query.predicate)?,
+                    ));
+                } else {
+                    patterns.push(FieldPattern::new(name, boost));
+                }
+            }
         }
         for field in patterns {
             let add_name =
@@ -124,7 +143,7 @@ impl Compiler<'_> {
             .collect())
     }
 
-    /// The class with which a pattern reads `field`, if it does. An unsupported option that [`check_pattern_option`]
+    /// The class with which a pattern reads `field`, if it does. An unsupported option that [`Self::check_pattern_option`]
     /// lets pass is approximated. A deletion refuses that.
     pub(super) fn resolve_pattern_class(
         &mut self,
@@ -230,11 +249,7 @@ impl Compiler<'_> {
                 && mapping.find_excluding_option(name, true).is_none()
                 && let Some(class) = self.resolve_pattern_class(name, field, predicate)?
             {
-                let mut default_patterns =
-                    mapping.get_default_fields().into_iter().flatten().map(|text| split_boost(text).0);
-                if field.unsupported_option.is_some() && !default_patterns.any(|other| other == pattern) {
-                    check_pattern_option(pattern, name, field, predicate)?;
-                }
+                self.check_pattern_option(pattern, name, field, predicate)?;
                 declared
                     .entry(path.clone())
                     .or_default()
