@@ -2,6 +2,7 @@
 //!
 //! Invariant: without `--time-format`, a time is read only where loggers put it, never from the prose of a message.
 
+use std::borrow::Cow;
 use std::ops::{Range, RangeBounds};
 
 use clap::Args;
@@ -365,7 +366,9 @@ impl TimeParser {
             };
         }
         if text.parse::<f64>().is_err() {
-            return self.parse_prefix(text).or_else(|| text.parse().ok());
+            // A tab separates the columns of a line, but not within one value.
+            let text = if text.contains('\t') { Cow::from(text.replace('\t', " ")) } else { text.into() };
+            return self.parse_prefix(&text).or_else(|| text.parse().ok());
         }
         let time = convert_server_time(dunlin_segment::parse_timestamp(text)?)?;
         (self.arguments.time_field.is_some() || PLAUSIBLE_EPOCH_SECONDS.contains(&time.as_second()))

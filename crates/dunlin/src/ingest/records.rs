@@ -477,9 +477,15 @@ impl RecordReader {
         for (index, name, text) in &texts {
             let time = self.parser.parse_value(text);
             let Ok(number) = text.parse::<f64>() else {
-                match time {
-                    Some(_) => return time,
+                // `Date` and `Time`, or `log_date` and `log_time`, form one time, which precedes that of a later column.
+                let read_with_time_of_day = || {
+                    let time_name = format!("{}time", name.to_lowercase().strip_suffix("date")?);
+                    let (.., time_text) = texts.iter().find(|other| other.1.to_lowercase() == time_name)?;
+                    self.parser.parse_value(&format!("{text} {time_text}"))
+                };
+                match time.or_else(read_with_time_of_day) {
                     None => continue,
+                    time => return time,
                 }
             };
             // 0 often stands for an absent time.

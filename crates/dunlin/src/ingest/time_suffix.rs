@@ -68,7 +68,14 @@ fn is_postgresql_prefix(rest: &str) -> bool {
 
 /// Returns the text after the fraction, if there is one. A number between two commas is a column of CSV.
 pub fn read_fraction<'a>(fields: &mut BrokenDownTime, text: &'a str) -> Option<&'a str> {
-    let Some((digits, rest)) = text.strip_prefix(['.', ',']).map(split_digits) else { return Some(text) };
+    // After a colon, only the milliseconds of `HH:mm:ss:SSS` are a fraction.
+    let milliseconds = text
+        .strip_prefix(':')
+        .map(split_digits)
+        .filter(|(digits, rest)| digits.len() == 3 && !rest.starts_with([':', '.']));
+    let Some((digits, rest)) = text.strip_prefix(['.', ',']).map(split_digits).or(milliseconds) else {
+        return Some(text);
+    };
     if text.starts_with(',') && rest.starts_with([',', '.']) {
         return Some(text);
     }
@@ -146,10 +153,12 @@ fn read_meridiem<'a>(
     is_iso_8601: bool,
 ) -> Option<&'a str> {
     // Java 20 and later write a narrow no-break space.
-    let (name, rest) = text.strip_prefix([' ', '\u{202f}']).unwrap_or(text).split_at_checked(2)?;
+    let trimmed = text.strip_prefix([' ', '\u{202f}']).unwrap_or(text);
+    let (name, rest) =
+        trimmed.split_at_checked(if trimmed.as_bytes().get(1) == Some(&b'.') { 4 } else { 2 })?;
     let added_hours = match (name, may_have_host) {
-        ("AM", _) | ("am", false) => 0,
-        ("PM", _) | ("pm", false) => 12,
+        ("AM", _) | ("am" | "a.m." | "A.M.", false) => 0,
+        ("PM", _) | ("pm" | "p.m." | "P.M.", false) => 12,
         _ => return None,
     };
     // ISO 8601 has a 24-hour clock, so `pm[812]:`, `am/worker` and `PM:` after it name a program.

@@ -548,10 +548,31 @@ async fn csv_duration_is_no_time() {
         "path,response_time,created_at\n/a,2500,1767323040\n/b,1500000000,1767323045",
         "id,event_time,expires_at\n1,1767323045,1769999999",
         "id,created_at,deleted_at\n1,1767323040,2026-01-05 00:00:00\n2,1767323045,",
+        "Date,Time,user,password_set_at\n2026-01-02,03:04:05,ann,2024-01-01T00:00:00Z",
+        "id,log_date,log_time,LastLogonTime\n1,2026-01-02,03:04:05,1700000000",
+        "date,elapsed_time,created_at\n2026-01-02,00:00:07,2026-01-02 03:04:05",
     ] {
         let times = read_field(text, &[], "@timestamp").await;
         assert_eq!(times.as_array().unwrap().last().unwrap(), "2026-01-02T03:04:05Z", "{text}");
     }
+}
+
+#[tokio::test]
+async fn reads_rare_spellings_after_the_seconds() {
+    for (time, expected) in [
+        ("2026-01-02T10:00:00:123-0800", "2026-01-02T18:00:00.123Z"),
+        ("2026-01-02 10:00:00:12", "2026-01-02T10:00:00Z"),
+        ("2026-01-02 10:00:00:192.168.0.1", "2026-01-02T10:00:00Z"),
+        ("2026-01-02 01:00:00 p.m.", "2026-01-02T13:00:00Z"),
+        ("2026-01-02 12:00:00 A.M. CET", "2026-01-01T23:00:00Z"),
+        ("2026-01-02 01:00:00 p.m.example", "2026-01-02T01:00:00Z"),
+    ] {
+        for line in [format!("{time} paid"), json!({"time": time}).to_string()] {
+            assert_eq!(read_field(&line, &[], "@timestamp").await, json!([expected]), "{line}");
+        }
+    }
+    let line = json!({"time": "2026-01-02 10:00:00\t-0800"}).to_string();
+    assert_eq!(read_field(&line, &[], "@timestamp").await, json!(["2026-01-02T18:00:00Z"]));
 }
 
 #[tokio::test]
