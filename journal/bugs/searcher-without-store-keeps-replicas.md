@@ -9,4 +9,6 @@
 - **Cost, by design.** One GET per searcher every 10 s, and at most 20 a second per cluster.
 - **A searcher that read `meta/` but no data prefix** still kept its replicas, since each answered probe ended the silence of its data reads. It now probes a missing key of each data prefix in turn, at the same cost.
   One refusing prefix moves nothing, and neither does the loss of `meta/` alone. Probing all eight at once was rejected: it would multiply a large tier's requests in an outage.
+- **Regression,** found by an independent model's test: three adjacent slow prefixes then took over 5 s to pass, so healthy searchers were quarantined in turn. After its first unanswered probe,
+  a searcher now probes all eight, once. That costs seven more requests per searcher and outage.
 - **Test.** `tests/reproductions/searcher_without_store_keeps_replicas.py`, the scenario `searcher-loses-store`, and `lasting_faults.rs` in `dunlin-cluster`.

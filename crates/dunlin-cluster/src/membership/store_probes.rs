@@ -1,7 +1,7 @@
 //! Finds out whether this node has lost a store of `--store`. Its heartbeats report that to the leader.
 //!
 //! Invariant: once a store request is unanswered, it probes until any is answered. So moving the searcher's work away
-//! does not make it look repaired, and one slow prefix does not make it look faulty. An outage of one store for all
+//! does not make it look repaired, and slow prefixes do not make it look faulty. An outage of one store for all
 //! nodes moves no work, although they notice it at different times.
 
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use dunlin_store::layout::{DATA_PREFIX_COUNT, STORE_ID_KEY};
 use dunlin_store::{KeySelection, Store};
+use futures::stream::{FuturesUnordered, StreamExt};
 
 use super::Link;
 use crate::Role;
@@ -28,6 +29,12 @@ const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// It is lengthened by this much per member, so that all nodes together probe a store at most 20 times a second.
 const IDLE_PROBE_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(50);
 
+/// Reads `keys` at once, until the store at `store_index` has answered a request.
+async fn probe_keys(store: &Store, store_index: usize, keys: &[String]) {
+    let mut reads = FuturesUnordered::from_iter(keys.iter().map(|key| store.get_object(key)));
+    while reads.next().await.is_some() && store.get_store_silence_duration(store_index) >= PROBE_DELAY {}
+}
+
 impl Link {
     pub(super) async fn probe_silent_store(self: Arc<Self>, store: Store, store_index: usize) {
         let mut probe_time = self.environment.get_monotonic_time();
@@ -35,7 +42,8 @@ impl Link {
         let min_silence = if self.role == Role::Indexer { MIN_INDEXER_SILENCE } else { PROBE_DELAY };
         // The leader's renewals show whether that store is up.
         let needs_observer = self.role == Role::Indexer || store_index != store.get_record_store_index();
-        let mut data_keys = self.list_data_probe_keys(&store, store_index).into_iter().cycle();
+        let data_keys = self.list_data_probe_keys(&store, store_index);
+        let (mut next_data_keys, mut unanswered_count) = (data_keys.chunks(1).cycle(), 0u64);
         loop {
             self.environment.sleep(POLL_INTERVAL).await;
             let member_count = self.state.read().members.len() as u32;
@@ -45,8 +53,10 @@ impl Link {
             if store.get_store_silence_duration(store_index) >= PROBE_DELAY || now - probe_time >= interval {
                 probe_time = now;
                 let probe = async {
-                    match data_keys.next() {
-                        Some(key) => _ = store.get_object(&key).await,
+                    match next_data_keys.next() {
+                        // Several slow prefixes in a row would look like a lost store. Doing this once adds no lasting load.
+                        Some(_) if unanswered_count == 1 => probe_keys(&store, store_index, &data_keys).await,
+                        Some(keys) => probe_keys(&store, store_index, keys).await,
                         None => _ = store.probe_store(store_index).await,
                     }
                 };
@@ -60,6 +70,7 @@ impl Link {
                 }
                 is_unreachable = is_silent && (!needs_observer || now < observer_deadline);
             }
+            unanswered_count = if is_silent { unanswered_count + 1 } else { 0 };
             let local = &mut *self.local.lock();
             local.unreachable_stores.remove(&store_index);
             local.unavailable_stores.remove(&store_index);

@@ -34,12 +34,15 @@ pub struct TestNode {
     pub load: Arc<Mutex<LoadReport>>,
     /// The store rejects this node's reads of the keys that start with it.
     pub denied_prefix: Arc<Mutex<Option<&'static str>>>,
+    /// The store never answers this node's reads of these keys.
+    pub unanswered_keys: Arc<Mutex<Range<&'static str>>>,
     _report_task: TaskGuard,
 }
 
 struct DenyingBackend {
     backend: MemoryBackend,
     denied_prefix: Arc<Mutex<Option<&'static str>>>,
+    unanswered_keys: Arc<Mutex<Range<&'static str>>>,
 }
 
 #[async_trait::async_trait]
@@ -47,6 +50,9 @@ impl StoreBackend for DenyingBackend {
     async fn get_object(&self, key: &str, range: Option<Range<u64>>) -> BackendResult<StoredObject> {
         if self.denied_prefix.lock().is_some_and(|prefix| key.starts_with(prefix)) {
             return Err(BackendError::Rejected("AccessDenied".into()));
+        }
+        if self.unanswered_keys.lock().contains(&key) {
+            return std::future::pending().await;
         }
         self.backend.get_object(key, range).await
     }
@@ -85,8 +91,12 @@ impl TestCluster {
         let environment = Environment::create_seeded(self.node_count);
         let id = NodeId(environment.generate_random_u64());
         let backend = self.backend.with_latency(environment.clone(), LatencyProfile::CLOUD);
-        let denied_prefix = Arc::default();
-        let backend = DenyingBackend { backend, denied_prefix: Arc::clone(&denied_prefix) };
+        let (denied_prefix, unanswered_keys) = Default::default();
+        let backend = DenyingBackend {
+            backend,
+            denied_prefix: Arc::clone(&denied_prefix),
+            unanswered_keys: Arc::clone(&unanswered_keys),
+        };
         let store = Store::new(environment.clone(), Arc::new(backend));
         let rpc_config = RpcConfig { node_id: Some(id), ..RpcConfig::new(address.into()) };
         let transport = self.network.create_transport(&address.into());
@@ -117,6 +127,7 @@ impl TestCluster {
             coordinator,
             load,
             denied_prefix,
+            unanswered_keys,
             _report_task: report_task,
         }
     }

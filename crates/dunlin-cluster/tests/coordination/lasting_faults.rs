@@ -231,6 +231,18 @@ async fn searcher_that_reads_no_data_prefix_is_cut_off_until_it_reads_some() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_data_prefixes_cut_off_no_searcher() {
+    let (cluster, nodes) = start_cluster().await;
+    for searcher in &nodes.searchers {
+        *searcher.unanswered_keys.lock() = "data-0".."data-6";
+    }
+    for _ in 0..400 {
+        assert_eq!(list_cut_off_indexes(&nodes.searchers), [0; 0]);
+        cluster.advance_time(0.5).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_that_loses_the_leader_and_an_owner_is_cut_off_only_while_the_leader_runs() {
     let (cluster, mut nodes) = start_cluster().await;
     nodes.coordinators.retain(TestNode::is_leader);
