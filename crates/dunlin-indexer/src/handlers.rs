@@ -95,7 +95,7 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
     });
     register_handler(node, server, |node, request: ChangeIndexesRequest| async move {
         let shard = node.wait_for_shard(request.shard).await?;
-        shard.commit_detected_dates(&request.changes).await?;
+        shard.record_detected_dates(&request.changes).await?;
         shard.change_indexes(request).await
     });
     register_handler(node, server, |node, request: ExchangeKindsRequest| async move {

@@ -9,27 +9,27 @@ use std::time::Duration;
 
 use dunlin_core::{CpuPriority, IndexUuid, Result, SequenceNumber, Timestamp};
 use dunlin_protocol::IndexChange;
-use dunlin_schema::{FirstValues, Mapping, PathRule, RuleEffect};
+use dunlin_schema::{FirstValues, Mapping};
 use dunlin_segment::record_first_values;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Shard;
 use crate::migration::Seeding;
-use crate::state::first_values::TableStatus;
+use crate::state::first_values::{TableStatus, has_same_date_rules};
 use crate::state::index::{BufferedWrites, Index};
 use crate::state::views::ListChange;
 use crate::state::{IndexQueue, ShardState};
 
 /// How long a view waits for the other shards of its index. Their own views then include the earlier values.
 const EXCHANGE_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A mapping change needs only the log, so it proceeds without a commit that hangs.
-const DATE_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a refresh or a scan needs of its index to add first values.
 pub(super) struct ValueRecorder {
     pub tenant: u64,
     known: FirstValues,
     mapping: Arc<Mapping>,
+    /// See [`crate::state::index::Buffer::earlier_mappings`].
+    earlier_mappings: Vec<(SequenceNumber, Arc<Mapping>)>,
     has_one_shard: bool,
     max_bytes: usize,
 }
@@ -47,6 +47,7 @@ impl ValueRecorder {
             tenant: index.tenant,
             known: index.first_values.clone(),
             mapping: index.settings.mapping.clone(),
+            earlier_mappings: index.buffer.earlier_mappings.clone(),
             has_one_shard: index.settings.shards.len() == 1 && index.table.seeding == Seeding::Complete,
             max_bytes: state.table_work.compute_limit(index),
         }
@@ -65,8 +66,19 @@ impl ValueRecorder {
             let row = record.find_row(sequence)?;
             Some((record.get_bytes(&row.source), record.get_arrival_time(row)))
         };
-        let values =
-            record_first_values(&self.known, &self.mapping, sequences.into_iter().filter_map(find_row))?;
+        let (mut values, mut sequences) = (self.known.clone(), &sequences[..]);
+        for (last_sequence, mapping) in
+            self.earlier_mappings.into_iter().chain([(SequenceNumber(u64::MAX), self.mapping)])
+        {
+            let earlier_sequences;
+            (earlier_sequences, sequences) =
+                sequences.split_at(sequences.partition_point(|&sequence| sequence <= last_sequence));
+            values = record_first_values(
+                &values,
+                &mapping,
+                earlier_sequences.iter().copied().filter_map(find_row),
+            )?;
+        }
         let values = values.limit_bytes(self.known.get_kinds(), self.max_bytes);
         let has_deletes = |record: &BufferedWrites| !record.get_writes().superseded_rows.is_empty();
         Ok((values != self.known).then(|| RecordedValues {
@@ -75,14 +87,6 @@ impl ValueRecorder {
             has_superseded_rows: records.iter().any(has_deletes),
         }))
     }
-}
-
-/// All that [`Mapping::find_detection_format`] reads.
-fn list_date_rules(mapping: &Mapping) -> impl Iterator<Item = &PathRule> {
-    mapping
-        .rules
-        .iter()
-        .filter(|rule| matches!(rule.effect, RuleEffect::Dates(_) | RuleEffect::DateDetection(_)))
 }
 
 impl RecordedValues {
@@ -184,26 +188,21 @@ impl Shard {
         self.wait_until(|| self.state.lock().table_work.confirmed_commit_count >= number).await
     }
 
-    /// Call it before `changes` are logged. If they alter which strings are dates, it records and commits the kinds of the earlier rows,
-    /// which a later build or a replay would read with the new mapping.
-    pub(crate) async fn commit_detected_dates(&self, changes: &[IndexChange]) -> Result<()> {
+    /// Call it before `changes` are logged. If they alter which strings are dates, it records the kinds of the earlier rows,
+    /// so that a head with the new mapping has them, even if it does not have those rows.
+    pub(crate) async fn record_detected_dates(&self, changes: &[IndexChange]) -> Result<()> {
         let uuids = {
             let state = self.state.lock();
             let select_index = |change: &IndexChange| {
                 let IndexChange::Update(metadata) = change else { return None };
                 let settings = &state.get_writable_index(metadata.uuid)?.settings;
                 let is_affected = settings.version < metadata.version
-                    && !list_date_rules(&settings.mapping).eq(list_date_rules(&metadata.mapping));
+                    && !has_same_date_rules(&settings.mapping, &metadata.mapping);
                 is_affected.then_some(metadata.uuid)
             };
             Vec::from_iter(changes.iter().filter_map(select_index))
         };
-        if uuids.is_empty() {
-            return Ok(());
-        }
-        self.scan_buffers(uuids.clone()).await?;
-        let commit = self.commit_tables(&uuids);
-        self.node.environment.run_with_timeout(DATE_COMMIT_TIMEOUT, commit).await.unwrap_or(Ok(()))
+        self.scan_buffers(uuids).await
     }
 
     /// Waits for what `TableStatus::blocks_views` of `uuids` stands for. A refresh may make it true again.

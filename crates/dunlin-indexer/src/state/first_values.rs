@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_core::{IndexUuid, SegmentId, SequenceNumber, Timestamp};
-use dunlin_schema::FirstValues;
+use dunlin_schema::{FirstValues, Mapping, PathRule, RuleEffect};
 use tokio::sync::Notify;
 
 use super::index::Index;
@@ -148,7 +148,27 @@ impl TableWork {
     }
 }
 
+/// Compares all that [`Mapping::find_detection_format`] reads.
+pub(crate) fn has_same_date_rules(left: &Mapping, right: &Mapping) -> bool {
+    let is_date_rule =
+        |rule: &&PathRule| matches!(rule.effect, RuleEffect::Dates(_) | RuleEffect::DateDetection(_));
+    left.rules.iter().filter(is_date_rule).eq(right.rules.iter().filter(is_date_rule))
+}
+
 impl Index {
+    /// Call it before `mapping` replaces the present one. See [`super::index::Buffer::earlier_mappings`].
+    pub(super) fn retain_date_rules(&mut self, mapping: &Mapping) {
+        let (buffer, scanned_sequence) = (&mut self.buffer, self.table.scanned_sequence);
+        buffer.earlier_mappings.retain(|(sequence, _)| *sequence > scanned_sequence);
+        let covered_sequence =
+            buffer.earlier_mappings.last().map_or(scanned_sequence, |(sequence, _)| *sequence);
+        if let Some(record) = buffer.records.back().filter(|record| record.last_sequence > covered_sequence)
+            && !has_same_date_rules(&self.settings.mapping, mapping)
+        {
+            buffer.earlier_mappings.push((record.last_sequence, self.settings.mapping.clone()));
+        }
+    }
+
     /// A replayed write names no tenant.
     fn get_table_tenant(&self) -> u64 {
         if self.tenant == 0 { self.table.tenant } else { self.tenant }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use dunlin_core::{Epoch, HashMap, HashSet, IndexUuid, MonotonicTime, SegmentId, SequenceNumber, Timestamp};
 use dunlin_protocol::{IndexStatistics, ObjectId};
-use dunlin_schema::FirstValues;
+use dunlin_schema::{FirstValues, Mapping};
 
 use super::first_values::TableStatus;
 use super::id_filter::{IdFilter, IdHashes, MAX_INLINE_BUILD_COUNT};
@@ -144,6 +144,9 @@ pub(crate) struct Buffer {
     pub sequences_by_id: HashMap<Bytes, SequenceNumber>,
     /// The rows that buffered writes replace or delete.
     pub superseded_sequences: HashSet<SequenceNumber>,
+    /// Ascending. The rows up to each sequence number were logged under that mapping, whose date templates decide their
+    /// kinds, also in a replay.
+    pub earlier_mappings: Vec<(SequenceNumber, Arc<Mapping>)>,
 }
 
 impl Buffer {
@@ -191,6 +194,7 @@ impl Buffer {
             removed.records.push_back(record);
         }
         self.sequences_by_id.retain(|_, row_sequence| *row_sequence > sequence);
+        self.earlier_mappings.retain(|(last_sequence, _)| *last_sequence > sequence);
         removed
     }
 

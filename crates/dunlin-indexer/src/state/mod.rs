@@ -398,6 +398,7 @@ impl ShardState {
             if settings.retention_seconds != index.settings.retention_seconds {
                 self.retention_signal.notify_one();
             }
+            index.retain_date_rules(&settings.mapping);
             index.settings = settings;
         }
         self.views.lock().lists.entry(uuid).or_default().set_metadata_version(index.settings.version);

@@ -359,15 +359,31 @@ async fn wide_indexes_of_one_tenant_use_only_its_share_of_memory() {
 
 #[tokio::test(start_paused = true)]
 async fn string_is_read_with_the_date_template_of_its_arrival() {
-    for restarts_owner in [false, true] {
+    // The new mapping reaches the shard either from the catalog, or first with a write.
+    for (restarts_owner, has_hanging_commits, is_delivered) in [
+        (false, false, true),
+        (true, false, true),
+        (true, true, true),
+        (false, false, false),
+        (true, true, false),
+    ] {
         let config = IndexerConfig { commit_interval: Duration::from_secs(100), ..create_short_config() };
         let (cluster, index) = (Cluster::start(1, 1, config).await, create_index(1, 1));
+        if has_hanging_commits {
+            let delay = Duration::from_secs(600);
+            cluster
+                .get_node(0)
+                .backend
+                .set_rule(move |_, key| key.starts_with("data-").then_some(Fault::Delay(delay)));
+        }
         cluster.write_document(&index, create_put("", r#"{"early":"02.01.2026"}"#)).await.unwrap();
         let template = r#"{"match_mapping_type":"date","mapping":{"type":"date","format":"dd.MM.yyyy"}}"#;
         let source = format!(r#"{{"dynamic_templates":[{{"dates":{template}}}]}}"#);
         let mapping = Arc::new(dunlin_schema::parse_mapping(source.as_bytes()).unwrap());
         let index = Arc::new(IndexMetadata { version: 2, mapping, ..Arc::unwrap_or_clone(index) });
-        cluster.change_index(ShardId(1), IndexChange::Update(index.clone())).await;
+        if is_delivered {
+            cluster.change_index(ShardId(1), IndexChange::Update(index.clone())).await;
+        }
         cluster.write_document(&index, create_put("", r#"{"late":"02.01.2026"}"#)).await.unwrap();
         if restarts_owner {
             cluster.restart_all_nodes().await;
