@@ -1,12 +1,14 @@
-# The repair of field types misjudges some mixed fields (open)
+# The repair of field types misjudged some mixed fields
 
-Found by an independent model's test of the second version of that repair. No further fix was tried.
+- **Found by** an independent model's test of the second version of that repair.
 
-| Script | Symptom | Cause |
+| Symptom | Cause | Fix |
 |---|---|---|
-| `upgrade_retypes_field_after_backfill_or_deletion` | A `date` that 0.5.0 chose rightly becomes a `long` after one late epoch or a deletion. 0.5.0 keeps it. | The repair orders live values by `@timestamp`, and takes that for the order in which they arrived. |
-| `upgrade_keeps_wrong_type_for_one_old_value` | A wrong `long` stays, and ES\|QL reads 10,001 of 10,102 values as null. | The oldest value alone can veto the majority. |
-| `crash_after_date_detection_change_retypes_field` | `text` becomes `date` after a slow commit and a crash. | The wait for that commit takes its timeout for success. |
+| A `date` that 0.5.0 chose rightly became a `long` after one late epoch time, and a `long` became `text` after a backfill. | The repair ordered values by `@timestamp`, and took that for the order of their arrival. | It orders them by sequence number. |
+| A `date` became a `long` after its dates were deleted. | The earliest live value was then a number. | A `date` stays if no date is left and most values are integers, which it reads. |
+| A wrong `long` stayed, and ES\|QL read 10,001 of 10,102 values as null. | The oldest value alone could veto the majority. | Words win if they are most of the 16 earliest values, and the chosen type also has later ones, from which 0.5.0 may have taken it. |
 
-The first two are one dilemma: 0.5.0 did not record which rows its sample saw. Sequence numbers would settle the late epoch, but not the deletion.
-A right `long` that words followed, and a wrong one whose oldest value is a number, have the same rows. The last needs a commit that the change may not wait for (`change_of_date_detection_proceeds_while_commits_hang`), or kinds in the log.
+- **Cost.** A sampled row group's sequence numbers are read too.
+- **No complete fix is possible.** 0.5.0 did not record which rows its sample saw. A right `long` of three numbers that words and numbers followed has the same rows as a wrong one.
+  It becomes `text`, which hides no value. A wrong `long` stays if most of the 16 earliest values are numbers.
+- **Test.** `test_upgrade_replaces_only_the_types_that_hide_earlier_values`, on a bucket that 0.4.0 and 0.5.0 wrote. Four of its five indexes had the wrong type before.

@@ -205,6 +205,23 @@ def test_upgrade_samples_the_log_and_keeps_quoted_numbers_as_text(
         assert fetch_types(client, "logs", "created") == {"created": ["date"]}
 
 
+def test_upgrade_replaces_only_the_types_that_hide_earlier_values(tmp_path: Path) -> None:
+    """0.5.0 chose the type of `value` in each index from these rows of 0.4.0, and then stored those after the semicolon.
+
+    late: 100 dates; 201 epoch times, the last with the oldest `@timestamp`
+    deleted: 100 dates; 200 epoch times, and a deletion of the dates
+    followed: 3 numbers; 200 words
+    backfilled: 100 numbers; 200 words with older timestamps
+    hidden: 1 number, 10,001 words, and 100 numbers in the newest row group"""
+    objects, _ = read_fixture(FIXTURE_DIRECTORY / "cases/later-values-v7.zip")
+    expected = {"late": "date", "deleted": "date", "followed": "long", "backfilled": "long", "hidden": "text"}
+    with Cluster(tmp_path) as cluster:
+        upload_objects(cluster.start_blob_service(), objects)
+        client = cluster.create_client(cluster.start_nodes("coordinator", "indexer", "searcher")[2])
+        client.wait_for_success("GET /_count")
+        assert {index: fetch_types(client, index, "value")["value"][0] for index in expected} == expected
+
+
 def test_upgrade_samples_an_object_once_it_is_restored(tmp_path: Path) -> None:
     objects, _ = read_fixture(FIXTURE_DIRECTORY / "cases/sampled-fields-v6.zip")
     missing_objects = {DAMAGED_KEY: objects.pop(DAMAGED_KEY)}

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dunlin_core::{HashSet, IndexUuid, Result, SegmentId, Timestamp};
+use dunlin_core::{HashSet, IndexUuid, Result, SegmentId, SequenceNumber};
 use dunlin_schema::{
     Evidence, FieldKinds, FirstValue, FirstValues, JsonTypes, KindCounts, MAX_STORED_PATH_BYTES,
     MAX_STORED_PATH_COUNT, Mapping, PathKind, TIMESTAMP_FIELD, UnlistedPaths, ValueKind,
@@ -30,6 +30,8 @@ const SAMPLE_SEGMENT_COUNT: u64 = 32;
 const SAMPLE_GROUP_COUNT: usize = 3;
 /// Of one column of one row group.
 const SAMPLE_VALUE_COUNT: usize = 256;
+/// The earliest values of a path that are compared with the kind that release 0.5.0 chose.
+const EARLIEST_VALUE_COUNT: usize = 16;
 const CONCURRENT_SAMPLE_COUNT: usize = 8;
 const CONCURRENT_FOOTER_COUNT: usize = 64;
 /// At twice this many paths, a sample keeps the most frequent.
@@ -39,14 +41,21 @@ const KEPT_PATH_COUNT: usize = 2 * MAX_STORED_PATH_COUNT;
 struct PathSample {
     counts: KindCounts,
     json_types: JsonTypes,
-    /// The oldest sampled value that is no placeholder, after the start time and the id of its segment and its row.
-    oldest_value: Option<((Timestamp, SegmentId, u32), ValueKind)>,
+    /// Of the sampled values that are no placeholders, in the order of their arrival.
+    earliest_values: Vec<(SequenceNumber, ValueKind)>,
 }
 
 impl PathSample {
     fn add_sample(&mut self, other: &Self) {
         self.counts.add_counts(&other.counts);
-        self.oldest_value = self.oldest_value.into_iter().chain(other.oldest_value).min();
+        self.add_earliest_values(&other.earliest_values);
+    }
+
+    fn add_earliest_values(&mut self, values: &[(SequenceNumber, ValueKind)]) {
+        let mut values = [&self.earliest_values, values].concat();
+        values.sort_unstable();
+        values.dedup();
+        self.earliest_values = values[..values.len().min(EARLIEST_VALUE_COUNT)].to_vec();
     }
 
     fn count_values(&self) -> u64 {
@@ -84,14 +93,32 @@ impl Sample {
     }
 
     /// Whether `known`, which release 0.5.0 took from the newest segments, hides the older values of `path`. Text hides none. If
-    /// the oldest value lacks the type of the `majority`, that may have arrived after the choice.
+    /// the earliest values lack the type of the `majority`, that may have arrived after the choice.
     fn contradicts_kind(&self, path: &str, known: ValueKind, majority: ValueKind) -> bool {
         let detect_type = |kind| {
             self.mapping.detect_type(path, if kind == ValueKind::Float { ValueKind::Integer } else { kind })
         };
-        let oldest_type =
-            self.paths.get(path).and_then(|sample| sample.oldest_value).map(|(_, kind)| detect_type(kind));
-        detect_type(known) != "string" && oldest_type == Some(detect_type(majority))
+        let Some(PathSample { counts, earliest_values, .. }) = self.paths.get(path) else { return false };
+        let (known_type, majority_type) = (detect_type(known), detect_type(majority));
+        let earliest_types = Vec::from_iter(earliest_values.iter().map(|&(_, kind)| detect_type(kind)));
+        let count_earliest =
+            |name| earliest_types.iter().filter(|&&earliest_type| earliest_type == name).count();
+        let known_kinds =
+            Vec::from_iter(ValueKind::ALL.into_iter().filter(|&kind| detect_type(kind) == known_type));
+        let known_count = counts.count_values(&known_kinds);
+        match (known_type, majority_type) {
+            ("string", _) => false,
+            // The dates were deleted or have expired. A date field reads the remaining numbers as epoch times.
+            ("date", "long") if known_count == 0 => false,
+            // A few early values of the known type do not show that it was chosen from them, if it also has later ones.
+            (_, "string")
+                if 2 * count_earliest(majority_type) > earliest_types.len()
+                    && known_count > count_earliest(known_type) as u64 =>
+            {
+                true
+            }
+            _ => earliest_types.first() == Some(&majority_type),
+        }
     }
 
     /// Adds the sample to `table`, which is in the state `seeding`. A kind that a view may have had stays, unless release 0.5.0
@@ -147,8 +174,6 @@ fn sample_group(
 ) -> ReadResult<PathSample> {
     let (group, mut sample, mut buffer) =
         (reader.get_group(group_index, source), PathSample::default(), Vec::new());
-    let summary = reader.get_summary();
-    let get_position = |row| (summary.time_range.start, summary.id, group.get_first_row() + row);
     let (strings, numbers) = match value_type {
         ValueType::String => (group.read_strings(*column)?, None),
         _ => (None, group.read_numbers(*column)?),
@@ -160,23 +185,27 @@ fn sample_group(
     let mut rows = value_index.match_exists();
     rows.retain(|row| deleted_rows.is_empty() || !deleted_rows.contains(group.get_first_row() + row));
     let row_count = rows.count_ones() as usize;
-    let Some(strings) = &strings else {
-        sample.counts.add_values(value_type.get_default_kind(), row_count as u64);
-        sample.oldest_value =
-            rows.iter().next().map(|row| (get_position(row), value_type.get_default_kind()));
-        return Ok(sample);
-    };
     let (step, format) =
         (row_count.div_ceil(SAMPLE_VALUE_COUNT).max(1), load_detection_format(mapping, path));
-    for row in rows.iter().step_by(step) {
-        let Some(value) = value_index.get_value_range(row).next() else { continue };
-        let text = strings.get_entry(strings.get_ordinal(value), &mut buffer);
-        let kind = classify_string(text, format.as_ref());
-        sample.counts.add_values(kind, step as u64);
-        if kind != ValueKind::Placeholder {
-            sample.oldest_value.get_or_insert((get_position(row), kind));
+    let mut classify_row = |row| {
+        let Some(strings) = &strings else { return Some(value_type.get_default_kind()) };
+        let value = value_index.get_value_range(row).next()?;
+        Some(classify_string(strings.get_entry(strings.get_ordinal(value), &mut buffer), format.as_ref()))
+    };
+    let (sequences, mut values) = (group.read_sequences()?, Vec::new());
+    for (position, row) in rows.iter().enumerate() {
+        let is_counted = position % step == 0;
+        if (is_counted || position < EARLIEST_VALUE_COUNT)
+            && let Some(kind) = classify_row(row)
+        {
+            sample
+                .counts
+                .add_values(kind, if is_counted { step.min(row_count - position) as u64 } else { 0 });
+            let sequence = SequenceNumber(sequences.get_i64(row) as u64);
+            values.extend((kind != ValueKind::Placeholder).then_some((sequence, kind)));
         }
     }
+    sample.add_earliest_values(&values);
     Ok(sample)
 }
 
