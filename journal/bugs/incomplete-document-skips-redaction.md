@@ -11,5 +11,4 @@
 
 - **Rejected.** Applying a handler's removal, as under an assumed condition, would drop a valid value from every update that lacks some other field.
 - **Cost.** More updates get 400, and must repeat the field that the condition or the processor reads. A processor with `ignore_missing` is assumed not to fail on the stored value.
-- **Open.** A conditional `remove` still takes an update's value although its condition is false for the stored document (`update_loses_value_to_assumed_removal.py`). A 400 would end that, but also every update under a conditional redaction, which 0.5.0 documents as accepted. A right result needs the stored document, which the receiving node does not read.
 - **Tests.** `incomplete_documents.rs`, and `assumed_condition_overwrites_stored_field.py`.

@@ -70,15 +70,22 @@ pub fn check_pipeline(input: &[u8]) {
     source.insert("secret".to_owned(), json!([SECRET, {SECRET: SECRET}]));
     let pipelines = PipelineSet::default().replace_sources([("main".to_owned(), definition.into())]);
     let Some(pipeline) = accept_client_error(pipelines.get_pipeline("main")) else { return };
-    for kind in [DocumentKind::Whole, DocumentKind::Partial] {
+    // A sender that escapes nothing.
+    if let Some(text) = source.values().find_map(Value::as_str) {
+        let line = format!(r#"{{"a":"{text}"}}"#).into();
+        accept_client_error(PipelineRunner::new(&pipelines, NOW).redact_failed_source(
+            &["main"],
+            line,
+            &Metadata::default(),
+        ));
+    }
+    for (kind, has_stored_source) in
+        [(DocumentKind::Whole, false), (DocumentKind::Partial, false), (DocumentKind::Partial, true)]
+    {
         let (source, mut output) = (serde_json::to_vec(&source).unwrap(), Vec::new());
-        let result = PipelineRunner::new(&pipelines, NOW).run_pipeline(
-            pipeline,
-            &source,
-            kind,
-            &mut Metadata::default(),
-            &mut output,
-        );
+        let mut runner = PipelineRunner::new(&pipelines, NOW);
+        runner.start_document(has_stored_source.then(|| r#"{"a":{"b":1},"c":"d"}"#.into()));
+        let result = runner.run_pipeline(pipeline, &source, kind, &mut Metadata::default(), &mut output);
         match accept_client_error(
             result.inspect_err(|error| assert!(!error.message.contains(SECRET), "{error}")),
         ) {

@@ -34,6 +34,8 @@ pub(crate) struct Document<'a> {
     pub current_year: i16,
     /// See `DocumentKind::Partial`.
     pub is_partial: bool,
+    /// The document that the partial one updates, if it has been read.
+    pub stored_source: Option<Value<'a>>,
     /// The running processor, or one that encloses it, has a condition that reads an unknown field.
     pub is_condition_assumed: bool,
     /// The fields of a partial document whose value a skipped `set` or `append` would have copied.
@@ -184,6 +186,17 @@ impl<'a> Document<'a> {
         Ok(self.is_partial
             && Path::parse(name).root == Root::Source
             && (self.find_value(Path::parse(name))?.is_none() || self.has_assumed_value(Path::parse(name))))
+    }
+
+    /// Whether the stored document has been read, and has no value for `name`.
+    pub fn is_absent_from_stored_source(&mut self, name: &str) -> Result<bool> {
+        let Some(stored_source) = self.stored_source.take() else { return Ok(false) };
+        let partial_source = std::mem::replace(&mut self.roots[Root::Source as usize], stored_source);
+        let result = self
+            .find_value(Path::parse(name))
+            .map(|value| matches!(value, None | Some(Value::Null | Value::String(""))));
+        self.stored_source = Some(std::mem::replace(&mut self.roots[Root::Source as usize], partial_source));
+        result
     }
 
     pub fn copy_value(&mut self, path: Path) -> Result<Option<Value<'a>>> {

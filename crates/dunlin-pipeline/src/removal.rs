@@ -153,6 +153,30 @@ impl PipelineSet {
     }
 }
 
+/// For a line that is not JSON because its sender did not escape the string of its last member. The result is JSON unless
+/// the line has another error. `None` if a quote in that string may be its real end, since another field could follow.
+fn escape_last_string(line: &[u8]) -> Option<Bytes> {
+    serde_json::from_slice::<serde::de::IgnoredAny>(line).err()?;
+    let text = str::from_utf8(line).ok()?.trim_end().strip_suffix('}')?.trim_end().strip_suffix('"')?;
+    let value = text.rsplit_once(r#"":"#)?.1.trim_start().strip_prefix('"')?;
+    let (mut output, mut characters) = (text[..text.len() - value.len()].to_owned(), value.chars());
+    while let Some(character) = characters.next() {
+        match (character, characters.as_str()) {
+            ('"', rest) if rest.trim_start().starts_with([',', ':', '}']) => return None,
+            ('\\', rest)
+                if rest.starts_with(['"', '\\', '/', 'b', 'f', 'n', 'r', 't'])
+                    || matches!(rest.as_bytes().get(..5), Some([b'u', digits @ ..]) if digits.iter().all(u8::is_ascii_hexdigit)) =>
+            {
+                output.extend([character, characters.next()?])
+            }
+            ('"' | '\\', _) => output.extend(['\\', character]),
+            (..' ', _) => output += &format!("\\u{:04x}", u32::from(character)),
+            _ => output.push(character),
+        }
+    }
+    Some((output + r#""}"#).into())
+}
+
 impl PipelineRunner<'_> {
     /// Returns what may be stored of `source`, which has failed in the first of the pipelines `names` and has not passed
     /// the others. Empty if no part may be. Fails with `PipelineMissing` if one of them, or one that they call, is.
@@ -165,7 +189,7 @@ impl PipelineRunner<'_> {
         let pipelines = self.pipelines;
         match pipelines.find_removal(names, &source)? {
             Removal::None => return Ok(source),
-            Removal::Filter => {}
+            Removal::Filter => source = escape_last_string(&source).unwrap_or(source),
             Removal::Overwrite => return Ok(Bytes::new()),
         }
         for name in names {

@@ -1,10 +1,12 @@
 //! Runs processors in order, with their conditions and failure handlers.
 
 use bumpalo::Bump;
-use dunlin_core::{Error, ErrorKind, Result, Timestamp, convert_to_nanoseconds, format_error};
+use bytes::Bytes;
+use dunlin_core::{Error, ErrorKind, Result, Timestamp, check_step, convert_to_nanoseconds, format_error};
 use dunlin_json::JsonWriter;
 use dunlin_pattern::{Captures, WorkBudget};
 
+use crate::condition::Condition;
 use crate::document::{
     Document, Metadata, check_length, create_assumption_error, create_field_error, create_unknown_field_error,
 };
@@ -71,6 +73,8 @@ pub struct PipelineRunner<'a> {
     step_count: usize,
     /// `Document::uncopied_fields` of the partial document's earlier pipelines.
     uncopied_fields: Vec<String>,
+    /// The document that the partial one updates, if the caller has read it.
+    stored_source: Option<Bytes>,
 }
 
 /// Why the remaining processors do not run.
@@ -97,6 +101,8 @@ struct Execution<'a> {
     depth: usize,
     /// The running processors are handlers of a failure that may not have happened.
     is_failure_assumed: bool,
+    /// An assumed condition of the running processor, or of one that encloses it, is not true for the stored document.
+    is_condition_unconfirmed: bool,
     trace: Option<&'a mut Vec<TraceEntry>>,
 }
 
@@ -104,14 +110,24 @@ impl<'a> PipelineRunner<'a> {
     /// `pipelines` are those that the `pipeline` processor can call.
     pub fn new(pipelines: &'a PipelineSet, now: Timestamp) -> Self {
         let (timestamp, current_year, arena, captures, step_count, uncopied_fields) = Default::default();
-        let mut runner =
-            Self { pipelines, timestamp, current_year, arena, captures, step_count, uncopied_fields };
+        let mut runner = Self {
+            pipelines,
+            timestamp,
+            current_year,
+            arena,
+            captures,
+            step_count,
+            uncopied_fields,
+            stored_source: None,
+        };
         runner.set_time(now);
         runner
     }
 
-    /// Until the next call, all runs on a partial document are for the same one.
-    pub fn start_document(&mut self) {
+    /// Until the next call, all runs on a partial document are for the same one. Without `stored_source`, a
+    /// redaction whose condition reads a missing field fails with `Validation` if it would change that document.
+    pub fn start_document(&mut self, stored_source: Option<Bytes>) {
+        self.stored_source = stored_source;
         self.uncopied_fields.clear();
     }
 
@@ -172,8 +188,10 @@ impl<'a> PipelineRunner<'a> {
     ) -> Result<Option<T>> {
         check_length(source.len())?;
         self.arena.reset();
-        self.step_count += source.len();
-        let (arena, mut budget) = (&self.arena, WorkBudget::from_input_length(source.len()));
+        let stored_source = self.stored_source.as_deref().filter(|_| kind == DocumentKind::Partial);
+        let byte_count = source.len() + stored_source.map_or(0, <[u8]>::len);
+        self.step_count += byte_count;
+        let (arena, mut budget) = (&self.arena, WorkBudget::from_input_length(byte_count));
         let source @ Value::Object(_) = Value::parse(source, arena, false)? else {
             return Err(format_error!(InvalidDocument, "the document is not a JSON object"));
         };
@@ -191,6 +209,7 @@ impl<'a> PipelineRunner<'a> {
             captures: &mut self.captures,
             current_year: self.current_year,
             is_partial: kind != DocumentKind::Whole,
+            stored_source: stored_source.map(|source| Value::parse(source, arena, false)).transpose()?,
             is_condition_assumed: false,
             uncopied_fields: match kind {
                 DocumentKind::Partial => {
@@ -211,6 +230,7 @@ impl<'a> PipelineRunner<'a> {
             active_names: Vec::new(),
             depth: 0,
             is_failure_assumed: false,
+            is_condition_unconfirmed: false,
             trace,
         };
         let result = match execution.run_pipeline(pipeline) {
@@ -266,9 +286,10 @@ impl<'a> Execution<'a> {
             .into());
         }
         self.depth += 1;
-        let is_condition_assumed = self.document.is_condition_assumed;
+        let outer_flags = (self.document.is_condition_assumed, self.is_condition_unconfirmed);
         let result = processors.iter().try_for_each(|processor| {
-            match self.evaluate_condition(processor, is_condition_assumed) {
+            (self.document.is_condition_assumed, self.is_condition_unconfirmed) = outer_flags;
+            match self.evaluate_condition(processor) {
                 Ok(true) => self.run_with_handlers(processor),
                 Ok(false) => Ok(self.record_status(processor, TraceStatus::Skipped)?),
                 // The processor's own handlers do not catch it, which would skip a redaction.
@@ -279,22 +300,45 @@ impl<'a> Execution<'a> {
             }
         });
         self.depth -= 1;
-        self.document.is_condition_assumed = is_condition_assumed;
+        (self.document.is_condition_assumed, self.is_condition_unconfirmed) = outer_flags;
         result
     }
 
-    fn evaluate_condition(
-        &mut self,
-        processor: &'a Processor,
-        is_outer_condition_assumed: bool,
-    ) -> Result<bool> {
-        self.document.is_condition_assumed = is_outer_condition_assumed;
+    fn evaluate_condition(&mut self, processor: &'a Processor) -> Result<bool> {
         self.document.budget.charge_steps(STEPS_PER_PROCESSOR)?;
         match (&processor.operation, &processor.condition) {
             (Operation::Drop, _) if self.kind == DocumentKind::Partial => Ok(false),
-            (_, Some(condition)) => condition.is_satisfied(&mut self.document),
+            (_, Some(condition)) => {
+                let is_outer_condition_assumed = std::mem::take(&mut self.document.is_condition_assumed);
+                let result = condition.is_satisfied(&mut self.document);
+                if self.document.is_condition_assumed && !self.is_condition_unconfirmed {
+                    self.is_condition_unconfirmed = !self.confirm_condition(condition)?;
+                }
+                self.document.is_condition_assumed |= is_outer_condition_assumed;
+                result
+            }
             (_, None) => Ok(true),
         }
+    }
+
+    /// Whether `condition` is true for the stored document with the update merged into it. A false one must not skip its
+    /// processor, since a pipeline may have changed or removed the stored field that it reads.
+    fn confirm_condition(&mut self, condition: &'a Condition) -> Result<bool> {
+        let (document, root) = (&mut self.document, Root::Source as usize);
+        let Some(stored_source) = &document.stored_source else { return Ok(false) };
+        document
+            .budget
+            .charge_steps(stored_source.measure_size().0 + document.roots[root].measure_size().0)?;
+        let mut merged_source = stored_source.clone();
+        check_step(1)?;
+        if merged_source.merge_with(document.roots[root].clone(), &|stored, new| *stored = new).is_err() {
+            return Ok(false);
+        }
+        let partial_source = std::mem::replace(&mut document.roots[root], merged_source);
+        document.is_partial = false;
+        let result = condition.is_satisfied(document);
+        (document.roots[root], document.is_partial) = (partial_source, true);
+        result.or_else(|error| if is_catchable(&error) { Ok(false) } else { Err(error) })
     }
 
     fn run_with_handlers(&mut self, processor: &'a Processor) -> Result<(), Interruption<'a>> {
@@ -377,12 +421,18 @@ impl<'a> Execution<'a> {
         Ok((result, fields.map(|(_, value)| value)))
     }
 
-    /// Under an assumed condition only a redaction may. A handler's would silently drop a valid value of an update.
+    /// Under an assumed condition only a redaction may. An unconfirmed one, or a handler's, would silently drop a valid
+    /// value of an update.
     fn may_change_document(&self, processor: &Processor) -> bool {
         !self.document.is_condition_assumed
             || !self.is_failure_assumed
-                && (processor.type_name == "remove"
-                    || self.kind == DocumentKind::Partial && processor.redacts_in_place)
+                && match self.kind {
+                    DocumentKind::Partial => {
+                        !self.is_condition_unconfirmed
+                            && (processor.type_name == "remove" || processor.redacts_in_place)
+                    }
+                    _ => processor.type_name == "remove",
+                }
     }
 
     fn run_processor(&mut self, processor: &'a Processor) -> Result<(), Interruption<'a>> {

@@ -11,8 +11,14 @@ fn create_pipelines(processors: &Value) -> PipelineSet {
 }
 
 fn run_update(processors: &Value, source: &Value) -> Result<Value> {
+    run_update_on(processors, source, Some(json!({"kind": "a", "realm": "auth"})))
+}
+
+fn run_update_on(processors: &Value, source: &Value, stored_source: Option<Value>) -> Result<Value> {
     let (pipelines, mut output) = (create_pipelines(processors), Vec::new());
-    let outcome = PipelineRunner::new(&pipelines, 0).run_pipeline(
+    let mut runner = PipelineRunner::new(&pipelines, 0);
+    runner.start_document(stored_source.map(|source| source.to_string().into()));
+    let outcome = runner.run_pipeline(
         pipelines.get_pipeline("main").unwrap(),
         source.to_string().as_bytes(),
         DocumentKind::Partial,
@@ -45,15 +51,52 @@ fn update_is_refused_if_its_result_depends_on_a_missing_field() {
         json!([{"gsub": {"field": "message", "pattern": "e", "replacement": "E", "if": is_legacy}}, redact]),
         json!([{"gsub": {"field": "message", "target_field": "raw", "pattern": "x", "replacement": "", "if": is_legacy}}]),
         json!([{"grok": {"field": "kind", "patterns": ["^public$"], "on_failure": [remove]}}]),
+        json!([{"set": {"field": "message", "copy_from": "kind", "ignore_empty_value": true}}]),
+        json!([{"set": {"field": "message", "value": "{{{kind}}}", "ignore_empty_value": true}}]),
+        json!([{"set": {"field": "message", "value": "-", "if": is_legacy}}, {"remove": {"field": "message", "if": "ctx.message == 'secret'"}}]),
         json!([{"remove": {"field": "consent", "on_failure": [redact]}}]),
         json!([{"fail": {"message": "refused", "on_failure": [{"set": {"field": "message", "value": "-"}}]}}]),
     ] {
-        let error = run_update(&processors, &json!({"message": "secret"})).unwrap_err();
-        assert!(
-            error.kind == ErrorKind::Validation && !error.message.contains("secret"),
-            "{processors}: {error}"
-        );
+        for stored_source in [None, Some(json!({"kind": "legacy"}))] {
+            let error = run_update_on(&processors, &json!({"message": "secret"}), stored_source).unwrap_err();
+            assert!(
+                error.kind == ErrorKind::Validation && !error.message.contains("secret"),
+                "{processors}: {error}"
+            );
+        }
     }
+}
+
+#[test]
+fn redaction_changes_an_update_only_if_the_stored_document_confirms_its_condition() {
+    let is_debug = "ctx.log.level == 'debug' && ctx.log.size == 2";
+    let create_update = |notes| json!({"log": {"size": 2}, "notes": notes});
+    let source = create_update(json!(["a"]));
+    let hide_element = json!({"set": {"field": "_ingest._value", "value": "-", "if": "ctx.log.size == 2"}});
+    for (processor, expected) in [
+        (json!({"remove": {"field": "notes", "if": is_debug}}), json!({"log": {"size": 2}})),
+        (json!({"set": {"field": "notes", "value": "-", "if": is_debug}}), create_update(json!("-"))),
+        (
+            json!({"gsub": {"field": "notes", "pattern": "a", "replacement": "-", "if": is_debug, "ignore_failure": true}}),
+            create_update(json!(["-"])),
+        ),
+        (
+            json!({"foreach": {"field": "notes", "processor": hide_element, "if": is_debug}}),
+            create_update(json!(["-"])),
+        ),
+    ] {
+        let run_processor = |stored_source| run_update_on(&json!([processor]), &source, stored_source);
+        assert_eq!(run_processor(Some(json!({"log": {"level": "debug", "size": 1}}))), Ok(expected));
+        for stored_source in [None, Some(json!({})), Some(json!({"log": {"level": "info"}}))] {
+            assert_eq!(run_processor(stored_source).unwrap_err().kind, ErrorKind::Validation, "{processor}");
+        }
+    }
+    // A redaction that changes nothing needs no confirmation, and does not affect the next processor.
+    let processors = json!([
+        {"gsub": {"field": "notes", "pattern": "b", "replacement": "-", "if": is_debug}},
+        {"remove": {"field": "log"}},
+    ]);
+    assert_eq!(run_update_on(&processors, &source, None), Ok(json!({"notes": ["a"]})));
 }
 
 #[test]
@@ -88,10 +131,6 @@ fn update_changes_the_fields_that_follow_from_it() {
             json!({"message": "-"}),
         ),
         (
-            json!([{"set": {"field": "message", "value": "b", "if": "ctx.kind == 'a'"}}, {"remove": {"field": "message", "if": "ctx.message == 'a'"}}]),
-            json!({}),
-        ),
-        (
             json!([{"trim": {"field": "other", "on_failure": [
                 {"append": {"field": "message", "value": "failed"}},
                 {"set": {"field": "error.message", "value": "{{{_ingest.on_failure_message}}}"}},
@@ -101,6 +140,10 @@ fn update_changes_the_fields_that_follow_from_it() {
         ),
         (
             json!([{"trim": {"field": "other"}}, {"trim": {"field": "message", "on_failure": [remove]}}]),
+            source.clone(),
+        ),
+        (
+            json!([{"set": {"field": "message", "copy_from": "other", "ignore_empty_value": true}}]),
             source.clone(),
         ),
         (remove_if("ctx.size() > 1"), json!({})),
@@ -182,11 +225,21 @@ fn failed_line_keeps_the_text_that_its_redactions_leave() {
         (json!([grok, {"drop": {"if": "ctx.message == 'ping'"}}]), line, line),
         (json!([grok, {"set": {"field": "message", "copy_from": "status"}}]), line, ""),
         (json!([redact("message")]), r#"{"message":{"a":"secret"}}"#, ""),
-        (json!([redact("message")]), r#"{"message":"a "secret""}"#, ""),
+        (json!([redact("message")]), r#"{"message":"a "secret""}"#, r#"{"message":"a \"-\""}"#),
+        (
+            json!([redact("message")]),
+            r#"{"a":1,"message":"C:\users s\u0065cret\"}"#,
+            r#"{"a":1,"message":"C:\\users -\\"}"#,
+        ),
+        (json!([redact("message")]), r#"{"message":"got {"a":"b","c":"secret"}"}"#, ""),
+        (json!([redact("message")]), r#"{"message":"a "secret"","host":"b"}"#, ""),
+        (json!([redact("message")]), r#"{"message":"a "secre"#, ""),
+        (json!([remove]), r#"{"message":"a", password:"secret"}"#, ""),
+        (json!([remove]), r#"{"message":"a" "password" : "secret"}"#, ""),
         (json!([redact("text")]), "a secret", ""),
         (json!([{"json": {"field": "body"}}, redact("body.token")]), r#"{"body":"{\"token\":\"secret"}"#, ""),
         (json!([remove]), r#"{"message":"a "quote""}"#, r#"{"message":"a "quote""}"#),
-        (json!([remove]), r#"{"password":"a "secret""}"#, ""),
+        (json!([remove]), r#"{"password":"a "secret""}"#, "{}"),
         (json!([{"pipeline": {"name": "absent", "ignore_missing_pipeline": true}}]), "text", "text"),
     ] {
         let pipelines = create_pipelines(&processors);

@@ -35,7 +35,7 @@ impl StepRunner<'_> {
         target_name: &str,
         settings: Option<IndexPipelines>,
     ) -> Result<()> {
-        self.runner.start_document();
+        self.runner.start_document(staged.stored_source.take().map(|source| *source));
         while staged.is_pending() && staged.new_target.is_none() {
             let step = staged.step.clone();
             let (name, next_step) = match (&step, settings) {

@@ -17,7 +17,7 @@ use dunlin_router::{BulkOutcome, BulkWrite, GetItem, UNPROCESSED_KIND, WITHHELD_
 
 use super::outcomes::{Cause, create_blocked_error};
 use super::staged_item::{PipelineStep, StagedItem};
-use super::staging::{Staging, StagingMemory};
+use super::staging::{Staging, StagingMemory, mark_as_unwritten};
 use super::write_index::AppliedPins;
 use crate::transport::Request;
 
@@ -25,6 +25,7 @@ use crate::transport::Request;
 const MAX_RESTART_COUNT: usize = 4;
 const OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_INLINE_BYTES: usize = 4 << 20;
+const MAX_GET_BATCH_SIZE: usize = 4_096;
 
 /// An authorized write, and the pipelines of its items.
 pub(super) struct PipelinedWrite {
@@ -59,6 +60,14 @@ async fn route_write(request: &Request<'_>, write: Arc<BulkWrite>) -> Result<Bul
     let outcome = request.api.get_clients()?.router.write_documents(write).await?;
     request.session.record_write(&outcome.session);
     Ok(outcome)
+}
+
+fn create_get_options(request: &Request) -> GetOptions {
+    GetOptions {
+        tenant: request.get_tenant(),
+        omits_sources: false,
+        max_source_bytes: Some(MAX_DOCUMENT_BYTES),
+    }
 }
 
 impl PipelinedWrite {
@@ -135,6 +144,39 @@ impl PipelinedWrite {
         Ok((open_items, memory))
     }
 
+    /// Runs the pipelines of `Staging::list_incomplete_updates` again with the stored documents, which may confirm the
+    /// condition of a redaction. An update without a stored document stays refused.
+    async fn repeat_incomplete_updates(
+        &self,
+        request: &Request<'_>,
+        mut staging: Staging,
+        memory: &mut StagingMemory,
+    ) -> Result<Staging> {
+        let (positions, gets) = staging.list_incomplete_updates();
+        let (mut read_count, mut batch_size) = (0, MAX_GET_BATCH_SIZE);
+        while let Some(batch) = gets[read_count..].chunks(batch_size).next()
+            && request.start_time.elapsed() < MAX_WRITE_DURATION
+        {
+            let router = &request.api.get_clients()?.router;
+            let results = router.get_leading_documents(batch, create_get_options(request)).await.items;
+            batch_size = MAX_GET_BATCH_SIZE.min(2 * results.len());
+            for result in results {
+                let staged = &mut staging.items[positions[read_count]];
+                read_count += 1;
+                match result.map(|result| result.document) {
+                    Ok(Some(document)) => {
+                        *staged = self.stage_item(request, staged.item_index);
+                        staged.stored_source = Some(Box::new(document.source));
+                    }
+                    Err(error) if error.kind.is_transient() => return Err(mark_as_unwritten(error)),
+                    Ok(None) | Err(_) => {}
+                }
+            }
+            staging = staging.run_pipelines(request, memory).await?;
+        }
+        Ok(staging)
+    }
+
     /// Each pass sends the open items together. It stores them all, or moves each failed one to its next repair.
     async fn finish_failed_items(
         mut self,
@@ -157,6 +199,8 @@ impl PipelinedWrite {
                 open_items.staging.restart_items(|item_index| self.stage_item(request, item_index));
             }
             open_items.staging = open_items.staging.run_pipelines(request, &mut memory).await?;
+            open_items.staging =
+                self.repeat_incomplete_updates(request, open_items.staging, &mut memory).await?;
             if let Some(pin) = open_items.staging.create_missing_route_pin(request)?
                 && !processed.has_stored_item()
             {
@@ -222,11 +266,7 @@ impl OpenItems {
     /// Gives another id to each renamed item whose own belongs to another line. The others are repeats of stored lines.
     async fn settle_conflicts(&mut self, request: &Request<'_>) -> Result<()> {
         let (positions, gets): (Vec<_>, Vec<_>) = std::mem::take(&mut self.conflicts).into_iter().unzip();
-        let options = GetOptions {
-            tenant: request.get_tenant(),
-            omits_sources: false,
-            max_source_bytes: Some(MAX_DOCUMENT_BYTES),
-        };
+        let options = create_get_options(request);
         let mut read_count = 0;
         while read_count < gets.len() {
             let router = &request.api.get_clients()?.router;

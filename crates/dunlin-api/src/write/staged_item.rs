@@ -61,6 +61,8 @@ pub(super) struct StagedItem {
     pub invalid_line: Option<Box<InvalidLine>>,
     /// The item's outcome. It is not sent again.
     pub refusal: Option<Box<(Cause, Error)>>,
+    /// For the next run of an update's pipelines: the document that it changes.
+    pub stored_source: Option<Box<Bytes>>,
 }
 
 impl StagedItem {
@@ -76,6 +78,7 @@ impl StagedItem {
             has_new_id: false,
             invalid_line: None,
             refusal: None,
+            stored_source: None,
         }
     }
 

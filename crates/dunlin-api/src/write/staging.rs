@@ -9,11 +9,11 @@ use dunlin_catalog::AutoCreate;
 use dunlin_core::limits::MAX_INDEX_NAME_BYTES;
 use dunlin_core::limits::{MAX_WRITE_DURATION, WRITE_TIMEOUT};
 use dunlin_core::{
-    Error, ErrorKind, HashMap, MemoryReservation, Result, Timestamp, UsageCounters, format_error,
+    Error, ErrorKind, HashMap, HashSet, MemoryReservation, Result, Timestamp, UsageCounters, format_error,
 };
 use dunlin_pipeline::{PipelineRunner, PipelineSet};
 use dunlin_protocol::IndexMetadata;
-use dunlin_router::{TargetName, WriteItem};
+use dunlin_router::{GetItem, ItemAction, TargetName, WriteItem};
 
 use super::invalid_lines::MAX_NAME_BYTES;
 use super::outcomes::Cause;
@@ -115,6 +115,24 @@ impl Staging {
         let hash_pipelines =
             |index: &Resolution| Some(index.as_ref()?.as_ref().ok()?.mapping.hash_pipelines());
         self.indexes.iter().map(|index| hash_pipelines(index).unwrap_or(0)).collect()
+    }
+
+    /// The position in `items`, and the get of the stored document, of each update that its pipelines have refused for
+    /// a missing field. Omits one whose document an earlier item may change, since the get would not see that change.
+    pub fn list_incomplete_updates(&self) -> (Vec<usize>, Vec<GetItem>) {
+        let is_incomplete = |staged: &StagedItem| {
+            matches!(staged.item.action, ItemAction::Update { .. })
+                && staged.refusal.as_ref().is_some_and(|refusal| refusal.1.kind == ErrorKind::Validation)
+        };
+        let item_count = self.items.iter().rposition(is_incomplete).map_or(0, |position| position + 1);
+        let mut written_documents = HashSet::default();
+        let create_get = |(position, staged): (usize, &StagedItem)| {
+            let index = self.indexes[staged.item.target].as_ref()?.as_ref().ok()?;
+            let id = staged.item.id.as_ref().filter(|_| staged.refusal.is_none() || is_incomplete(staged))?;
+            (written_documents.insert((index.uuid, id.clone())) && is_incomplete(staged))
+                .then(|| (position, GetItem { target: index.name.clone(), id: id.clone() }))
+        };
+        self.items[..item_count].iter().enumerate().filter_map(create_get).unzip()
     }
 
     /// The route pin that the sender must have before the items are sent.
@@ -330,7 +348,7 @@ struct JobCounts {
     failure_count: usize,
 }
 
-/// For the error of a catalog read, which may call its own outcome unknown.
-fn mark_as_unwritten(error: Error) -> Error {
+/// For the error of a read, which may call its own outcome unknown.
+pub(super) fn mark_as_unwritten(error: Error) -> Error {
     if error.kind.is_transient() { Error { kind: ErrorKind::Unavailable, ..error } } else { error }
 }

@@ -4,7 +4,7 @@ use dunlin_core::{Result, format_error};
 use dunlin_json::{Node, ObjectReader};
 
 use super::{Compiler, SourceField, Transform, take_enabled_flag, take_name};
-use crate::document::{Document, Insertion, create_field_error};
+use crate::document::{Document, Insertion, create_field_error, create_unknown_field_error};
 use crate::path::{FieldName, Path, Root};
 use crate::removal::Removals;
 use crate::template::ValueTemplate;
@@ -25,20 +25,20 @@ impl NewValue {
         }
     }
 
-    /// For a partial document: the fields of its source that the value reads, and whether it also reads an unknown one.
-    fn list_inputs<'a>(&'a self, document: &mut Document<'a>) -> Result<(Vec<&'a str>, bool)> {
-        let (mut names, mut present_names, mut has_unknown_input) = (Vec::new(), Vec::new(), false);
+    /// For a partial document: the fields of its source that the value reads, split into the present and the unknown ones.
+    fn list_inputs<'a>(&'a self, document: &mut Document<'a>) -> Result<(Vec<&'a str>, Vec<&'a str>)> {
+        let (mut names, mut present_names, mut unknown_names) = (Vec::new(), Vec::new(), Vec::new());
         match self {
             Self::Template(template) => template.collect_variables(&mut names),
             Self::Copy(name) => names.push(name.get_template().render_text(document)?),
         }
         for name in names.into_iter().filter(|name| Path::parse(name).root == Root::Source) {
             match document.is_unknown_variable(name)? {
-                true => has_unknown_input = true,
+                true => unknown_names.push(name),
                 false => present_names.push(name),
             }
         }
-        Ok((present_names, has_unknown_input))
+        Ok((present_names, unknown_names))
     }
 
     fn compute_value<'a>(
@@ -96,7 +96,8 @@ impl Transform for Set {
             return Ok(());
         }
         if document.is_partial && path.root != Root::Ingest {
-            let (inputs, has_unknown_input) = self.value.list_inputs(document)?;
+            let (inputs, unknown_inputs) = self.value.list_inputs(document)?;
+            let has_unknown_input = !unknown_inputs.is_empty();
             let is_skipped = match path.root {
                 Root::Metadata => has_unknown_input,
                 _ if has_target => self.ignores_empty_value && has_unknown_input && inputs.is_empty(),
@@ -106,6 +107,15 @@ impl Transform for Set {
                 }
             };
             if is_skipped {
+                // A stored input would overwrite the update's value, and may be meant to hide it.
+                for name in unknown_inputs
+                    .into_iter()
+                    .filter(|_| has_target && self.overrides && path.root == Root::Source)
+                {
+                    if !document.is_absent_from_stored_source(name)? {
+                        return Err(create_unknown_field_error(name));
+                    }
+                }
                 document.uncopied_fields.extend(inputs);
                 return Ok(());
             }
@@ -136,13 +146,13 @@ impl Transform for Append {
     fn transform_document<'a>(&'a self, document: &mut Document<'a>) -> Result<()> {
         let path = self.field.resolve_path(document)?;
         if document.is_partial {
-            let (inputs, has_unknown_input) = self.value.list_inputs(document)?;
+            let (inputs, unknown_inputs) = self.value.list_inputs(document)?;
             if document.find_value(path)?.is_none() {
                 document.uncopied_fields.extend(inputs);
                 return Ok(());
             }
             // A later condition may read the list.
-            if has_unknown_input || document.is_condition_assumed {
+            if !unknown_inputs.is_empty() || document.is_condition_assumed {
                 return Err(format_error!(
                     Validation,
                     "field [{:.255}] depends on a missing one, so [doc] of an update must have the fields that [append] reads",

@@ -37,6 +37,7 @@ async fn pipelines() {
         authorizes_what_pipelines_change,
         keeps_failed_lines_that_no_pipeline_redacts,
         changes_only_the_fields_of_an_update,
+        refuses_an_update_whose_redaction_is_not_confirmed,
         limits_cannot_be_ignored,
         charges_the_work_to_the_key,
         composes_built_in_components,
@@ -161,6 +162,30 @@ async fn changes_only_the_fields_of_an_update(client: Client) {
     let expected =
         json!([{"message": "INFO a", "state": "read", "level": "INFO", "token": "hidden", "note": 1}]);
     assert_eq!(list_sources(&client, "updated").await, expected);
+}
+
+async fn refuses_an_update_whose_redaction_is_not_confirmed(client: Client) {
+    let processors =
+        json!([{"remove": {"field": "note", "if": "ctx.level == 'debug'", "ignore_missing": true}}]);
+    put_pipeline(&client, "confirming", processors).await;
+    client.fetch_json("PUT /confirmed", json!({"settings": {"final_pipeline": "confirming"}})).await;
+    for (id, level) in ["info", "debug", "debug"].into_iter().enumerate() {
+        client.fetch_json(&format!("PUT /confirmed/_doc/{id}"), json!({"level": level, "note": "old"})).await;
+    }
+    let note = json!({"note": "new", "count": 1});
+    let updates = [("0", &note), ("1", &note), ("2", &json!({"level": "info"})), ("2", &note)];
+    let bulk = updates
+        .map(|(id, fields)| format!("{}\n{}\n", json!({"update": {"_id": id}}), json!({"doc": fields})));
+    let response = client.fetch_json("POST /confirmed/_bulk", bulk.concat()).await;
+    assert_eq!(list_item_statuses(&response), json!([400, 200, 200, 400]));
+    let expected_sources = [
+        json!({"level": "info", "note": "old"}),
+        json!({"level": "debug", "count": 1}),
+        json!({"level": "info"}),
+    ];
+    for (id, expected) in expected_sources.into_iter().enumerate() {
+        assert_eq!(client.fetch_json(&format!("GET /confirmed/_source/{id}"), "").await, expected);
+    }
 }
 
 async fn limits_cannot_be_ignored(client: Client) {
