@@ -5,5 +5,5 @@
 - **Cause.** Each of these was decided before the repair.
 - **Fix.** A line that is no action continues the document. An unescaped action keeps its pipeline and id. The URL's name is repaired before routing. Numbers are quoted only if that makes the line JSON.
 - **Regression.** The first fix ended a value only at rsyslog's own separators, so another spelling of `_id` became part of the index name (`unescaped_id_moves_line_to_another_index`).
-- **Limit.** A document's line that is a valid action cannot be told from one. The manual's templates escape line breaks.
+- **Limit.** A document's line in the form of the daemon's own action [cannot be told from one](bulk-executes-document-as-action.md). The manual's templates escape line breaks.
 - **Test.** `reads_what_rsyslog_does_not_escape` in `write_outcomes.rs`.

@@ -14,6 +14,7 @@ use crate::transport::filter_path::PathFilter;
 use crate::transport::grpc;
 use crate::write::action::Action;
 use crate::write::conversion::Conversion;
+use crate::write::policy::WritePolicy;
 use crate::write::{bulk, hec, loki, otlp};
 
 const SECRET: Option<&str> = Some("a cluster secret that no input holds");
@@ -22,8 +23,10 @@ static AUTHENTICATOR: LazyLock<Authenticator> = LazyLock::new(|| Authenticator::
 pub fn count_bulk_actions(body: &Bytes, now: Timestamp) -> Result<usize> {
     let defaults = Action { index: Some("logs".into()), ..Action::default() };
     // A repairing policy accepts more bodies, and counts their actions differently.
-    let _ = bulk::parse_bulk(body, &Action { is_repairable: true, ..defaults.clone() }, now);
-    bulk::parse_bulk(body, &defaults, now).map(|plan| plan.get_action_count())
+    let policy =
+        WritePolicy { repairs_invalid_lines: true, refuses_partial_writes: true, ..WritePolicy::default() };
+    let _ = bulk::parse_bulk(body, &Action { is_repairable: true, ..defaults.clone() }, policy, now);
+    bulk::parse_bulk(body, &defaults, WritePolicy::default(), now).map(|plan| plan.get_action_count())
 }
 
 fn list_documents(

@@ -3,15 +3,18 @@
 //! A bad document or action fails only its own item. The request fails as a whole, before any write, only if
 //! a line cannot be identified as an action, since the lines after it could not be paired. Under a repairing policy, such
 //! a line continues the previous document.
+//!
+//! Invariant: a line that may be either a document or an action is not executed.
 
 use bytes::Bytes;
-use dunlin_core::{Error, Result, Timestamp};
+use dunlin_core::{Error, Result, Timestamp, format_error};
 use dunlin_dsl::json::{Json, JsonWriter, trim_body};
 use dunlin_segment::list_first_raw_members;
 use serde_json::json;
 
 use super::action::{Action, ActionKind, split_rsyslog_action};
 use super::plan::{CompletedWrite, WritePlan, repair_body, reserve_write_memory};
+use super::policy::WritePolicy;
 use super::receipt::{ReceiptFormat, write_failure};
 use super::write_index::split_route_pin;
 use crate::transport::response::create_validation_error;
@@ -30,7 +33,9 @@ pub(crate) async fn serve_bulk(request: &Request<'_>) -> Result<Reply> {
     let parse_memory = (body.len() > MAX_UNRESERVED_BYTES)
         .then(|| reserve_write_memory(request, 0, count_actions()))
         .transpose()?;
-    let mut plan = request.run_sized_job(body.len(), move || parse_bulk(&body, &defaults, now)).await?;
+    let policy = request.write_policy;
+    let mut plan =
+        request.run_sized_job(body.len(), move || parse_bulk(&body, &defaults, policy, now)).await?;
     drop(parse_memory);
     plan.route_pin = route_pin;
     let completed = plan.execute(request).await?;
@@ -81,11 +86,44 @@ fn starts_like_rsyslog_action(line: &[u8]) -> bool {
     str::from_utf8(line).is_ok_and(|text| split_rsyslog_action(text).is_some())
 }
 
-/// For the line after a document. An action with invalid options is told from a document's part by its `_index`.
-fn continues_document(line: &[u8]) -> bool {
+/// Whether the sender of `action_line` cannot have meant `line` as its next action, under a repairing policy. An action
+/// with invalid options is told from a document's part by its `_index`.
+fn continues_document(line: &[u8], action_line: &[u8], policy: WritePolicy) -> bool {
+    // Only rsyslog puts a space after just this colon, and all its action lines start alike.
+    const RSYSLOG_PREFIXES: [&[u8]; 2] = [br#"{"index":{"_index": ""#, br#"{"create":{"_index": ""#];
     let mut action = Action::default();
-    !starts_like_rsyslog_action(line)
-        && (action.read_line(line).is_err() || (action.error.is_some() && action.index.is_none()))
+    line != action_line
+        && !starts_like_rsyslog_action(line)
+        && (RSYSLOG_PREFIXES.iter().any(|prefix| action_line.starts_with(prefix))
+            || action.read_line(line).is_err()
+            || (action.error.is_some() && action.index.is_none())
+            || (policy.only_adds_documents()
+                && matches!(action.kind, ActionKind::Update | ActionKind::Delete)))
+}
+
+/// What a line is that follows an action and a blank line.
+#[derive(Clone, Copy, PartialEq)]
+enum LineRole {
+    Document,
+    /// The blank line was the document, and its item fails.
+    Action,
+    /// Both readings pair the later lines, so both items fail.
+    Ambiguous,
+}
+
+fn classify_line_after_blank(line: &[u8], next_line: Option<&[u8]>) -> LineRole {
+    let mut action = Action::default();
+    if !is_action_line(line) || action.read_line(line).is_err() {
+        LineRole::Document
+    } else if action.kind != ActionKind::Delete
+        && next_line.is_some_and(|next_line| !is_action_line(next_line))
+    {
+        LineRole::Action
+    } else if action.error.is_some() && action.index.is_none() && action.id.is_none() {
+        LineRole::Document
+    } else {
+        LineRole::Ambiguous
+    }
 }
 
 /// From the start of `first` to the end of `last`, which are slices of `body`.
@@ -95,9 +133,14 @@ fn join_slices<'a>(body: &'a [u8], first: &[u8], last: &[u8]) -> &'a [u8] {
 }
 
 /// Skips blank lines, and accepts CRLF, a byte order mark and a missing final newline.
-pub(crate) fn parse_bulk(body: &Bytes, defaults: &Action, now: Timestamp) -> Result<WritePlan> {
+pub(crate) fn parse_bulk(
+    body: &Bytes,
+    defaults: &Action,
+    policy: WritePolicy,
+    now: Timestamp,
+) -> Result<WritePlan> {
     let mut line_start = 0;
-    let split_line = |line_end: usize| &body[std::mem::replace(&mut line_start, line_end + 1)..line_end];
+    let split_line = move |line_end: usize| &body[std::mem::replace(&mut line_start, line_end + 1)..line_end];
     let line_ends = memchr::memchr_iter(b'\n', body).chain([body.len()]);
     let mut lines =
         line_ends.map(split_line).zip(1_usize..).filter(|(line, _)| !trim_body(line).is_empty()).peekable();
@@ -105,6 +148,7 @@ pub(crate) fn parse_bulk(body: &Bytes, defaults: &Action, now: Timestamp) -> Res
     let defaults = Action { index: defaults.index.as_deref().map(Into::into), ..defaults.clone() };
     // Shippers repeat one action line for every document. A line with an id is rarely repeated.
     let mut previous: (&[u8], Action) = (b"", Action::default());
+    let mut next_role = LineRole::Action;
     while let Some((mut line, mut line_number)) = lines.next() {
         // rsyslog does not escape a line break in an index name or an id either.
         if defaults.is_repairable
@@ -131,17 +175,27 @@ pub(crate) fn parse_bulk(body: &Bytes, defaults: &Action, now: Timestamp) -> Res
                 previous = (line, action.clone());
             }
         }
-        let mut source = match action.kind {
-            ActionKind::Delete => None,
-            // If an action follows a blank line, that line was the document, and the item fails.
-            _ => lines
-                .next_if(|&(line, number)| number == line_number + 1 || !is_action_line(line))
-                .map(|(line, _)| line),
+        if next_role == LineRole::Ambiguous {
+            action.error = Some(Box::new(format_error!(
+                InvalidDocument,
+                "line [{line_number}] was not executed, since it may be the document of the action before the blank line"
+            )));
+        }
+        next_role = match lines.peek().copied() {
+            _ if action.kind == ActionKind::Delete => LineRole::Action,
+            Some((next_line, number))
+                if number > line_number + 1
+                    && !(defaults.is_repairable && continues_document(next_line, line, policy)) =>
+            {
+                classify_line_after_blank(next_line, lines.clone().nth(1).map(|(line, _)| line))
+            }
+            _ => LineRole::Document,
         };
+        let mut source = lines.next_if(|_| next_role == LineRole::Document).map(|(line, _)| line);
         while defaults.is_repairable
             && let Some(first_part) = source
             && let Some((part, _)) =
-                lines.next_if(|&(next_line, _)| next_line != line && continues_document(next_line))
+                lines.next_if(|&(next_line, _)| continues_document(next_line, line, policy))
         {
             source = Some(join_slices(body, first_part, part));
         }

@@ -97,6 +97,11 @@ impl WritePolicy {
         }
     }
 
+    /// Whether the sender has identified itself as rsyslog or syslog-ng, which send neither `update` nor `delete`.
+    pub fn only_adds_documents(self) -> bool {
+        self.refuses_partial_writes && self.on_transient_error != OnTransientError::CloseConnection
+    }
+
     /// Only the endpoints that store new documents withhold an error: any libcurl client can send rsyslog's headers.
     pub fn restrict_to(self, access: Access) -> Self {
         match access {

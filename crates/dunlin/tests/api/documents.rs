@@ -110,6 +110,22 @@ async fn pairs_actions_around_blank_and_unusual_lines(client: Client) {
     client
         .assert_error("POST /paired/_bulk", "{\"index\":{},\"delete\":{}}\n{}", 400, "exactly one action")
         .await;
+
+    // After a blank line, a document that is a valid action is not executed, and one that is none is stored.
+    client.fetch_json("PUT /paired/_doc/kept", "{}").await;
+    for (document, separator, expected_statuses) in [
+        (r#"{"delete":{"_id":"kept"}}"#, "\n", json!([400, 400, 201])),
+        (r#"{"index":{"_id":"kept"}}"#, "\n\n", json!([400, 400, 201])),
+        (r#"{"delete":{"user":"a"}}"#, "\n", json!([201, 201])),
+        (r#"{"update":{"version":"1.2"}}"#, "\n\n", json!([201, 201])),
+    ] {
+        let bulk = format!("{{\"index\":{{}}}}\n\n{document}{separator}{{\"index\":{{}}}}{separator}{{}}\n");
+        let response = client.fetch_json("POST /paired/_bulk", bulk).await;
+        assert_eq!(list_item_statuses(&response), expected_statuses, "{document}");
+    }
+    let bulk = "{\"index\":{}}\n\n{\"index\":{\"_id\":\"kept\"}}\n{\"delete\":{\"_id\":\"other\"}}\n";
+    assert_eq!(list_item_statuses(&client.fetch_json("POST /paired/_bulk", bulk).await), json!([400, 400]));
+    assert_eq!(client.fetch_json("GET /paired/_source/kept", "").await, json!({}));
 }
 
 async fn stores_the_invalid_lines_of_syslog_daemons(client: Client) {

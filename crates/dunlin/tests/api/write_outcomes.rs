@@ -426,6 +426,20 @@ async fn reads_what_rsyslog_does_not_escape(client: Client) {
     messages.as_array_mut().unwrap().sort_by_key(|message| message.as_str().map(str::to_owned));
     assert_eq!(messages, json!([texts[2], texts[1], "valid", texts[0]]));
 
+    // A line of a message is no action if the daemon would not have written it so.
+    client.fetch_json("PUT /quoted/_doc/kept", "{}").await;
+    for (prefix, action, message) in [
+        ("_rsyslog", r#"{"index":{}}"#, "first\n{\"delete\":{\"_id\":\"kept\"}}"),
+        ("_syslog-ng", r#"{"index":{}}"#, "{}\n{\"update\":{\"_id\":\"kept\"}}\n{\"doc\":{\"a\":1}}"),
+        ("_rsyslog", r#"{"index":{}}"#, "\n{\"delete\":{\"_id\":\"kept\"}}"),
+        ("_rsyslog", r#"{"index":{"_index": "quoted"}}"#, "first\n{\"index\":{\"_id\":\"kept\"}}\n{\"a\":1}"),
+    ] {
+        let bulk = format!("{action}\n{message}\n").repeat(2);
+        let response = client.fetch_json(&format!("POST /{prefix}/quoted/_bulk"), bulk).await;
+        assert_eq!(list_item_statuses(&response), json!([201, 201]), "{message}");
+    }
+    assert_eq!(client.fetch_json("GET /quoted/_source/kept", "").await, json!({}));
+
     put_pipeline(&client, "unescaped", json!([{"remove": {"field": "secret"}}])).await;
     let format_line = |(name, id)| {
         format!(
