@@ -9,6 +9,8 @@ Comments in a script say how it is judged and run:
                                             when it is named, and then fails if the bug shows.
     # Expected failure: needs an earlier release
                                             Likewise, since the script needs a binary that CI does not build.
+    # Runs: only when named                 The bug is fixed, and a quicker test covers it. The script checks the fix
+                                            on real processes, and depends on timing.
     # Duration: 420 s                       Longer scripts start first.
     # Cores: exclusive                      The script has a limit on latency. It runs first, and shares no core.
     # Variants: --first --second            The script also runs with each of these arguments.
@@ -60,6 +62,7 @@ class Reproduction:
     expected_failure: str | None
     duration_seconds: int
     has_exclusive_cores: bool
+    runs_by_default: bool
 
     def get_name(self) -> str:
         return " ".join([self.path.stem, *self.arguments])
@@ -68,11 +71,14 @@ class Reproduction:
 def read_reproductions(path: Path, is_control: bool) -> list[Reproduction]:
     """Returns one run for each variant of the script at `path`. No control is expected to fail."""
     comments = dict(
-        re.findall(r"^# (Expected failure|Duration|Cores|Variants): (.*)$", path.read_text(), re.MULTILINE)
+        re.findall(
+            r"^# (Expected failure|Runs|Duration|Cores|Variants): (.*)$", path.read_text(), re.MULTILINE
+        )
     )
     expected_failure = None if is_control else comments.get("Expected failure")
     duration_seconds = int(comments.get("Duration", "0").removesuffix(" s"))
     has_exclusive_cores = comments.get("Cores") == "exclusive"
+    runs_by_default = expected_failure in (None, "always") and "Runs" not in comments
     variants = [[], *([variant] for variant in comments.get("Variants", "").split())]
     return [
         Reproduction(
@@ -81,6 +87,7 @@ def read_reproductions(path: Path, is_control: bool) -> list[Reproduction]:
             expected_failure,
             duration_seconds,
             has_exclusive_cores,
+            runs_by_default,
         )
         for variant in variants
     ]
@@ -142,7 +149,7 @@ def select_reproductions(options: argparse.Namespace) -> list[Reproduction]:
         for path in paths
         for reproduction in read_reproductions(path, options.control)
         if options.cores in (None, "exclusive" if reproduction.has_exclusive_cores else "shared")
-        and (options.names or options.control or reproduction.expected_failure in (None, "always"))
+        and (options.names or options.control or reproduction.runs_by_default)
     ]
     return sorted(reproductions, key=lambda reproduction: -reproduction.duration_seconds)
 

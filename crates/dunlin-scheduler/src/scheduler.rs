@@ -685,7 +685,9 @@ impl Ticket {
             {
                 let tenant_count = state.admitted_counts.get(&self.tenant).map_or(0, ByPriority::sum_all);
                 let limit = (2 * INITIAL_LIMIT_PER_CORE * core_count).saturating_sub(tenant_count);
-                state.check_request_count(self.tenant, limit, core_count, now)?;
+                state
+                    .check_request_count(self.tenant, limit, core_count, now)
+                    .map_err(|error| error.add_context("a leaf request was refused"))?;
             }
             let has_long_queue = state.work.has_overflow() && state.has_long_queue(core_count, now);
             let min_refused_cost = match state.lanes[Lane::Inline as usize].waiter_count {

@@ -415,6 +415,14 @@ async fn run_slow_store(run: &Run) {
                 failures.first()
             ));
         }
+        let stale_count = successes.iter().filter(|request| request.result != Some(Ok(()))).count();
+        if stale_count > 0 && successes.len() <= 3 * stale_count {
+            run.add_violation(format_violation!(
+                Progress,
+                "on a slow store, {stale_count} of {} results were stale, which is a third or more",
+                successes.len()
+            ));
+        }
     }
     cluster.store.faults.lock().extra_latency = Duration::ZERO;
     executor.sleep_seconds(10.0).await;

@@ -153,9 +153,11 @@ fn overloaded_wide_index_keeps_answering_and_refuses_the_excess() {
         "--services 1 --indexers 2 --first-index-shards 8 --modelled-indexer-line-rate 1000 --searchers 4 \
          --surge-factor 1 --search-rate 400 --line-rate 100 --bulk-rate 5 --time-scale 0.07 --byte-cost-nanos 1500",
     );
-    // The root makes both refusals before any shard is searched.
-    let is_early_refusal =
-        |error: &String| error.contains("had no room") || error.contains("the overloaded searcher has");
+    // The root makes both refusals before any shard is searched. A leaf's refusal has the second message too.
+    let is_early_refusal = |error: &String| {
+        error.contains("had no room")
+            || error.contains("the overloaded searcher has") && !error.contains("a leaf request was refused")
+    };
     assert!(report.error_counts.keys().all(is_early_refusal), "{report}");
     let searches = &report.windows[4].searches;
     let (search_count, failure_count) = (searches.0.len(), searches.count_failures());

@@ -1,4 +1,4 @@
-//! Measures Dunlin's efficiency against OpenSearch and ClickHouse. docs/benchmarks.md has the method.
+//! Measures Dunlin's efficiency against OpenSearch and ClickHouse. This crate's README has the method.
 //!
 //! Invariant: all engines are pinned to the same cores and only one is loaded at a time, in alternation,
 //! because only ratios within a run survive a machine whose speed drifts.

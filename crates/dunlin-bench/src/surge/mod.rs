@@ -1,4 +1,4 @@
-//! The incident search benchmark. docs/benchmarks.md defines the workload.
+//! The incident search benchmark. This crate's README defines the workload.
 //!
 //! The data (`dataset`, `lines`, `fields`, `traces`) and the searches (`searches`, `filters`, `investigations`) are
 //! pure functions of the seed. `ledger` records what was sent and acknowledged, and `oracle` checks answers against

@@ -39,3 +39,63 @@ pub async fn create_client(options: &SurgeOptions, node_address: &str) -> Result
     let encoded_key = key["encoded"].as_str().context("the new API key has no [encoded] value")?;
     Ok(client.with_authorization(HeaderValue::try_from(format!("ApiKey {encoded_key}"))?))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Read, Write};
+    use std::net::TcpListener;
+    use std::sync::Arc;
+
+    use clap::Parser;
+    use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+    use rustls::{ServerConfig, ServerConnection, StreamOwned};
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Arguments {
+        #[command(flatten)]
+        options: SurgeOptions,
+    }
+
+    /// Answers one HTTPS request with a new key, and returns the request's line and its `Authorization` header.
+    fn serve_request(listener: &TcpListener, config: &Arc<ServerConfig>) -> (String, String) {
+        let connection = ServerConnection::new(config.clone()).unwrap();
+        let mut reader = BufReader::new(StreamOwned::new(connection, listener.accept().unwrap().0));
+        let lines = reader.by_ref().lines().map(Result::unwrap);
+        let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        let find_header = |prefix: &str| head.iter().find_map(|line| line.strip_prefix(prefix)).unwrap();
+        reader.read_exact(&mut vec![0; find_header("content-length: ").parse().unwrap()]).unwrap();
+        let body = r#"{"encoded":"new-key"}"#;
+        let headers = format!("connection: close\r\ncontent-length: {}", body.len());
+        write!(reader.get_mut(), "HTTP/1.1 200 OK\r\n{headers}\r\n\r\n{body}").unwrap();
+        reader.get_mut().flush().unwrap();
+        (head[0].clone(), find_header("authorization: ").to_owned())
+    }
+
+    #[tokio::test]
+    async fn tls_option_sends_the_load_over_https_with_a_new_key() {
+        let mut options = Arguments::parse_from(["surge", "--profile=smoke", "--tls"]).options;
+        let _directory = enable_tls(&mut options).unwrap();
+        let find_path = |flag: &str| {
+            options.local.node_arguments.iter().find_map(|argument| argument.strip_prefix(flag)).unwrap()
+        };
+        let certificate = CertificateDer::from_pem_file(find_path("--tls-cert=")).unwrap();
+        let private_key = PrivateKeyDer::from_pem_file(find_path("--tls-key=")).unwrap();
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let builder = ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+        let config = builder.unwrap().with_no_client_auth().with_single_cert(vec![certificate], private_key);
+        let (config, listener) = (Arc::new(config.unwrap()), TcpListener::bind("127.0.0.1:0").unwrap());
+        let address = listener.local_addr().unwrap().to_string();
+        let server = std::thread::spawn(move || [(); 2].map(|()| serve_request(&listener, &config)));
+
+        let client = create_client(&options, &address).await.unwrap().with_new_pool();
+        client.fetch_json(&address, &Request::new(Method::POST, "/_search", "{}".to_owned())).await.unwrap();
+        let secret = options.local.node_secret.unwrap();
+        let expected_requests = [
+            ("POST /_security/api_key HTTP/1.1".to_owned(), format!("Bearer {secret}")),
+            ("POST /_search HTTP/1.1".to_owned(), "ApiKey new-key".to_owned()),
+        ];
+        assert_eq!(server.join().unwrap(), expected_requests);
+    }
+}

@@ -1,4 +1,4 @@
-//! The generated data and searches must have the proportions that docs/benchmarks.md states.
+//! The generated data and searches must have the proportions that this crate's README states.
 
 use std::collections::HashSet;
 
