@@ -116,6 +116,19 @@ def test_upgrades_keep_the_live_replica_counts(control_plane: ControlPlane, is_s
     assert release.upgrade_values("roles.searcher.replicas=7") == [2, 3, 7]
 
 
+@pytest.mark.xfail(strict=True, reason="`helm rollback` does no `lookup`: see journal/helm-replicas.md")
+def test_rollback_keeps_the_live_replica_counts(control_plane: ControlPlane) -> None:
+    release = Release(control_plane, "rollback")
+    release.install_chart("--server-side=false --set roles.searcher.replicas=2")
+    release.scale_searchers(3)
+    release.upgrade_values("image=dunlin:second")
+    control_plane.check_output(f"helm rollback {release.name}")
+    counts = [deployment["spec"]["replicas"] for deployment in release.list_resources("deployments")]
+    # Its pods would take capacity from the other tests.
+    control_plane.check_output(f"helm uninstall {release.name}")
+    assert counts[2] == 3
+
+
 def test_pods_spread_over_zones_and_stop_and_restart_together(control_plane: ControlPlane) -> None:
     release = Release(control_plane, "zones")
     roles = ["coordinator", "indexer", "searcher"]

@@ -239,4 +239,18 @@ mod tests {
         let error = send_through(&client, &first).await.0.unwrap_err();
         assert!(error.to_string().contains("UnknownIssuer"), "{error}");
     }
+
+    /// Expected failure: TLS sends the server's public key, which follows from the secret, before it checks the client's.
+    #[tokio::test]
+    #[should_panic(expected = "a client with another secret received the public key")]
+    async fn sends_its_public_key_only_to_members() {
+        let [client, server] = ["first", "second"].map(|secret| TlsTransport::new(secret).unwrap());
+        let (client_stream, server_stream) = duplex(1 << 16);
+        let (result, _) = tokio::join!(
+            client.secure_outbound_stream(Box::new(client_stream)),
+            server.secure_inbound_stream(Box::new(server_stream))
+        );
+        let error = result.err().unwrap().to_string();
+        assert!(!error.contains("UnknownIssuer"), "a client with another secret received the public key");
+    }
 }

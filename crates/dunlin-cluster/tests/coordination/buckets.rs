@@ -210,3 +210,29 @@ async fn first_leader_counts_the_shards_that_a_restored_record_lacks() {
     cluster.advance_time(20.0).await;
     assert_eq!(coordinator.count_shards(&indexers), [100]);
 }
+
+/// Expected failure: see `journal/slow-store.md`. The response of such a read is held until the check has passed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a read was sent before the leader record was checked")]
+async fn guarded_backend_sends_no_read_after_a_stall_before_its_check() {
+    let (cluster, nodes) = start_cluster().await;
+    let (indexer, latency) = (&nodes.indexers[0], Duration::from_secs(3));
+    let environment = &indexer.environment;
+    let profile =
+        LatencyProfile { minimum: latency, maximum: latency, stall_probability: 0.0, stall: latency };
+    let guarded = indexer.membership.get_lineage().guard_backend(
+        environment,
+        Arc::new(cluster.backend.with_latency(environment.clone(), profile)),
+        Arc::new(StoreGenerations::new(environment, &MemoryBackend::new())),
+    );
+    let probe_store = async |number: u32| {
+        environment.sleep(Duration::from_millis(200) * number).await;
+        let start_time = environment.get_monotonic_time();
+        environment.run_with_timeout(3 * latency, guarded.get_object("seal", None)).await;
+        environment.get_monotonic_time() - start_time
+    };
+    // No response arrives from 23 to 26 s, so the check cannot end before 26 s. Probe 127 starts at 25.4 s.
+    let durations = futures::future::join_all((0..=100).chain(115..150).map(probe_store)).await;
+    let wait = durations[101 + (127 - 115)] - latency;
+    assert!(wait >= Duration::from_millis(500), "a read was sent before the leader record was checked");
+}

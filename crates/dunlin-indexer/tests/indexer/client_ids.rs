@@ -180,6 +180,26 @@ async fn id_window_bounds_look_ups_and_still_finds_retries() {
     assert_eq!(cluster.list_documents(&index).await.len(), 10_000);
 }
 
+/// Expected failure: see `journal/bugs/create-duplicates-id.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a `create` stored a second document")]
+async fn create_outside_the_id_window_conflicts() {
+    let config = IndexerConfig {
+        id_window_threshold: 0,
+        max_exact_create_cost: 0,
+        max_merge_bytes: 16,
+        ..create_short_config()
+    };
+    let cluster = Cluster::start(1, 1, config).await;
+    let index = Arc::new(IndexMetadata { id_window_seconds: Some(60), ..(*create_index(1, 1)).clone() });
+    cluster.write_documents(&index, &create_puts(0..100)).await;
+    cluster.list_documents(&index).await;
+    cluster.sleep_seconds(3_600.0).await;
+    cluster.restart_all_nodes().await;
+    let outcome = cluster.write_document(&index, create_insert("id-5", "{}")).await;
+    assert!(outcome.is_err(), "a `create` stored a second document for id-5: {outcome:?}");
+}
+
 async fn assert_conflicts(cluster: &Cluster, index: &Arc<IndexMetadata>, writes: &[Write]) {
     for outcome in cluster.write_documents(index, writes).await {
         assert_eq!(outcome.unwrap_err().kind, ErrorKind::VersionConflict);

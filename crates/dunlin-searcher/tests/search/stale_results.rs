@@ -48,6 +48,24 @@ async fn newer_stale_view_of_one_index_omits_no_other_index() {
     }
 }
 
+/// Expected failure: see the limits in `journal/stale-results.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the result has a later write without an earlier one")]
+async fn stale_result_has_one_state_for_all_indexes_of_a_shard() {
+    let mut cluster = TestCluster::start(1, SearcherConfig::default()).await;
+    let (older, newer) = (create_index(1, &[1]), create_index(2, &[1]));
+    cluster.add_segment(&older, 1, 70, Residence::OwnerAndStore).await;
+    cluster.assert_search(&[&older]).await;
+    cluster.add_segment(&older, 1, 70, Residence::OwnerAndStore).await;
+    cluster.add_segment(&newer, 1, 140, Residence::OwnerAndStore).await;
+    cluster.assert_search(&[&newer]).await;
+    stop_owner(&cluster);
+    // The three segments have 10, 10 and 20 matches.
+    let (total, omitted_count) =
+        search_stale(&cluster.client, &[&older, &newer], &mut SessionToken::default()).await;
+    assert_ne!((total, omitted_count), (30, 0), "the result has a later write without an earlier one");
+}
+
 #[tokio::test(start_paused = true)]
 async fn session_finds_the_replica_with_its_stale_view() {
     let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;

@@ -60,6 +60,19 @@ async fn counts_each_line_once_through_two_collectors_outages_partitions_and_sto
     }
 }
 
+/// Expected failure: see `journal/usage-accounting.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the line of the crashed node is not counted")]
+async fn counts_the_last_lines_of_a_crashed_node() {
+    let (mut cluster, _network, _backend) = start_cluster(1, 4).await;
+    cluster.nodes.iter().for_each(|node| node.record_lines(0..1));
+    cluster.nodes.remove(3).server.stop();
+    wait_for_rounds(&cluster, 6).await;
+    let line_count = cluster.nodes[2].fetch_key_usage().await.total.line_count;
+    assert!(line_count >= 3, "the running nodes recorded 3 lines, but the count is {line_count}");
+    assert_eq!(line_count, 4, "the line of the crashed node is not counted");
+}
+
 #[tokio::test(start_paused = true)]
 async fn replaces_an_unreachable_relay_and_makes_no_store_request_when_idle() {
     let (cluster, network, backend) = start_cluster(1, 200).await;

@@ -111,6 +111,24 @@ async fn unmeasured_keys_do_not_delay_a_key_near_its_quota() {
     assert!(lookup_counts.lock().contains_key("writer-*"));
 }
 
+/// Expected failure: see `journal/bugs/usage-rows-lack-sizes.md`. Another key can fill the indexes of `writer`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the key was not measured for 20 s")]
+async fn keys_near_their_quota_do_not_delay_the_others() {
+    let (cluster, ..) = start_cluster(1, 3).await;
+    let (lookup_counts, node) = (start_mock_catalog(&cluster.nodes[0]), &cluster.nodes[2]);
+    record_write(node, "writer", 1).await;
+    wait_for_rounds(&cluster, 2).await;
+    let mut counts = Vec::new();
+    for _ in 0..6 {
+        record_tenant_writes(node, MAX_STORED_BYTES).await;
+        record_write(node, "writer", 1).await;
+        wait_for_rounds(&cluster, 1).await;
+        counts.push(lookup_counts.lock()["writer-*"]);
+    }
+    assert!(counts[5] > counts[1], "the key was not measured for 20 s: {counts:?}");
+}
+
 /// Measures the keys as `_cat/usage/keys` does.
 async fn count_measured_keys(node: &Node) -> usize {
     let expressions = Vec::from_iter((0..KEY_COUNT).map(|index| format!("tenant{index}-*")));

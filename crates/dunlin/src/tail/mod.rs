@@ -419,6 +419,21 @@ mod tests {
         assert_eq!((printed_lines.keys.len(), printed_lines.needs_keys), (MAX_PRINTED_KEY_COUNT, false));
     }
 
+    /// Expected failure: past `MAX_PRINTED_KEY_COUNT`, a line below the highest printed `_doc` counts as printed.
+    #[test]
+    #[should_panic(expected = "a line that matched late was omitted")]
+    fn prints_a_line_that_matches_late_past_the_key_limit() {
+        let mut printed_lines = PrintedLines { keys: HashSet::new(), needs_keys: false };
+        let mut progress = BucketProgress::default();
+        let mut record_line = |doc: usize| {
+            let mut hit = Hit::default();
+            hit.sort.0 = doc as i128;
+            progress.record_hit(&hit, &mut printed_lines)
+        };
+        assert!((1..=MAX_PRINTED_KEY_COUNT).all(&mut record_line));
+        assert!(record_line(0), "a line that matched late was omitted");
+    }
+
     #[test]
     fn batches_consecutive_changed_buckets() {
         let buckets = [(3, BucketProgress { line_count: 1, ..BucketProgress::default() })].into();

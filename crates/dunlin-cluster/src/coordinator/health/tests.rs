@@ -159,6 +159,24 @@ fn timeout_follows_own_delays_and_delays_shared_by_two() {
     }
 }
 
+/// Expected failure: see `journal/health-model.md`. A takeover needs 2.4 s of the 4 s, which leaves 1.6 s for detection.
+#[test]
+#[should_panic(expected = "the detection takes")]
+fn detects_the_failure_of_a_busy_and_late_indexer_in_time() {
+    let mut model = Model::create_small();
+    model.requests[0].cpu_utilization = 1.0;
+    for time in [3_000, 6_000] {
+        model.observations.record_heartbeat(
+            model.requests[0].clone(),
+            None,
+            create_time(model.millis + time),
+        );
+    }
+    let history = &model.observations.members[&NodeId(0)].heartbeats;
+    let timeout = model.observations.compute_indexer_timeout(history);
+    assert!(timeout <= Duration::from_millis(1_600), "the detection takes {timeout:?}");
+}
+
 #[test]
 fn interruption_raises_the_timeout_only_of_a_busy_or_repeatedly_late_indexer() {
     for (is_busy, heartbeat_times, expects_short_timeout) in [
