@@ -37,6 +37,8 @@ pub enum Defect {
     SwapWithoutFencingNewOwner,
     ClaimForgetsEarlierStreams,
     SweepNamedStream,
+    ReleaseOmitsAbandonedCommit,
+    ClaimForgetsUnsampledEpoch,
 }
 
 #[derive(Clone, Debug)]
@@ -49,11 +51,14 @@ pub struct OwnershipModel {
     pub list_page_size: u8,
     /// 1 or 2. Slot `n` is in stripe `n % stripe_count`, and the stripes' list pages are read in any order.
     pub stripe_count: u8,
+    /// Whether a commit may take unconfirmed records, and wait for the log until a release abandons it.
+    pub has_waiting_commits: bool,
     pub defect: Option<Defect>,
 }
 
 pub const NO_LOST_WRITE: &str = "every later owner has every acknowledged record";
 pub const NO_MISSING_OBJECT: &str = "replay for the current head finds every object";
+pub const NO_UNMARKED_LOG: &str = "a head that names the log of an earlier release says so";
 
 impl OwnershipModel {
     fn has_defect(&self, defect: Defect) -> bool {
@@ -107,6 +112,7 @@ impl Model for OwnershipModel {
         vec![
             Property::always(NO_LOST_WRITE, |_, state: &State| state.has_every_acknowledged_record()),
             Property::always(NO_MISSING_OBJECT, |_, state: &State| !state.is_needed_object_missing),
+            Property::always(NO_UNMARKED_LOG, |_, state: &State| state.is_unsampled_log_marked()),
             // These show that the search reaches the cases that matter.
             Property::sometimes("three nodes own the shard in turn, and two write", |_, state: &State| {
                 state.head.epoch == 3

@@ -1,4 +1,4 @@
-//! The steps of an owner: upload, acknowledge, commit, delete and release.
+//! The steps of an owner: upload, acknowledge, commit, abandon a commit, delete and release.
 //!
 //! An owner never looks for its seal marker except before deleting, so fences alone must stop it.
 
@@ -50,19 +50,33 @@ impl OwnershipModel {
         let node = &state.nodes[index];
         let committed = node.recovered | collect_records(index, 1, node.confirmed_slot);
         let mut release = Head { starts: [None; PARTICIPANT_COUNT], committed, ..node.head };
-        let mut commit = release;
-        commit.starts[index] = node.head.starts[index].max(Some(node.confirmed_slot + 1));
+        release.has_unsampled_epoch &= index == 0;
+        let last_slot = if node.snapshot_slot > 0 { node.snapshot_slot } else { node.confirmed_slot };
+        let mut commit = Head { committed: node.recovered | collect_records(index, 1, last_slot), ..release };
+        commit.starts[index] = node.head.starts[index].max(Some(last_slot + 1));
         match node.pending_swap {
             None if node.phase == Phase::Serving => {
-                if commit != node.head {
+                if self.has_waiting_commits
+                    && node.snapshot_slot == 0
+                    && node.started_slot > node.confirmed_slot
+                {
                     next_states
-                        .push(state.apply_change(|next| next.nodes[index].pending_swap = Some(commit)));
+                        .push(state.apply_change(|next| next.nodes[index].snapshot_slot = node.started_slot));
+                }
+                if commit != node.head && last_slot <= node.confirmed_slot {
+                    next_states.push(state.apply_change(|next| {
+                        (next.nodes[index].pending_swap, next.nodes[index].snapshot_slot) = (Some(commit), 0);
+                    }));
                 }
                 if !self.has_defect(Defect::ReleaseOmitsUnconfirmedRecords) {
                     release.committed |= collect_records(index, 1, node.started_slot);
                 }
+                // A release abandons a waiting commit, whose changes are no longer among the uncommitted ones.
+                if self.has_defect(Defect::ReleaseOmitsAbandonedCommit) {
+                    release.committed &= node.head.committed | !collect_records(index, 1, node.snapshot_slot);
+                }
                 next_states.push(state.apply_change(|next| {
-                    next.nodes[index].pending_swap = Some(release);
+                    (next.nodes[index].pending_swap, next.nodes[index].snapshot_slot) = (Some(release), 0);
                     next.nodes[index].phase = Phase::Releasing;
                 }));
             }

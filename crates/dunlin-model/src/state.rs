@@ -45,6 +45,8 @@ pub struct Head {
     /// For each stream that the head names, the first record to replay.
     pub starts: [Option<u8>; PARTICIPANT_COUNT],
     pub committed: Records,
+    /// Node 0 runs an earlier release, whose log has no first values. The head says so until a later owner commits.
+    pub has_unsampled_epoch: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -82,6 +84,8 @@ pub struct Node {
     pub head: Head,
     /// Sent, and not yet applied or refused by the store. It expects `head`.
     pub pending_swap: Option<Head>,
+    /// The last slot whose record is in a commit that waits for the log; 0 if there is none.
+    pub snapshot_slot: u8,
     /// The epoch of its ownership; 0 until it claims the shard.
     pub epoch: u8,
     /// The records of earlier owners that it has.
@@ -108,8 +112,13 @@ pub struct State {
 impl State {
     pub fn create_initial(foreign_slot_count: u8) -> Self {
         let committed = collect_records(0, 1, foreign_slot_count);
-        let head =
-            Head { writer: 0, epoch: 1, starts: [Some(foreign_slot_count + 1), None, None], committed };
+        let head = Head {
+            writer: 0,
+            epoch: 1,
+            starts: [Some(foreign_slot_count + 1), None, None],
+            committed,
+            has_unsampled_epoch: true,
+        };
         let mut state = Self { head, ..Self::default() };
         state.nodes[0] =
             Node { phase: Phase::Serving, head, epoch: 1, recovered: committed, ..Node::default() };
@@ -120,6 +129,10 @@ impl State {
         let mut next = *self;
         change(&mut next);
         next
+    }
+
+    pub fn is_unsampled_log_marked(&self) -> bool {
+        self.head.starts[0].is_none() || self.head.has_unsampled_epoch
     }
 
     pub fn has_every_acknowledged_record(&self) -> bool {

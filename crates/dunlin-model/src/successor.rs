@@ -137,6 +137,7 @@ impl OwnershipModel {
         if self.has_defect(Defect::ClaimForgetsEarlierStreams) {
             head.starts = [None; PARTICIPANT_COUNT];
         }
+        head.has_unsampled_epoch &= !self.has_defect(Defect::ClaimForgetsUnsampledEpoch);
         head.starts[index] = Some(1);
         (node.phase, node.head, node.epoch) = (Phase::Serving, *head, head.epoch);
     }

@@ -2,29 +2,31 @@ use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
 
 use crate::*;
 
-fn create_checker(
-    slot_counts: [u8; 3],
-    foreign_slot_count: u8,
-    stripe_count: u8,
-    defect: Option<Defect>,
-) -> CheckerBuilder<OwnershipModel> {
-    let model = OwnershipModel {
+fn create_model(slot_counts: [u8; 3], foreign_slot_count: u8, stripe_count: u8) -> OwnershipModel {
+    OwnershipModel {
         window: 2,
         slot_counts,
         foreign_slot_count,
         list_page_size: 1,
         stripe_count,
-        defect,
-    };
+        has_waiting_commits: false,
+        defect: None,
+    }
+}
+
+fn create_checker(model: OwnershipModel) -> CheckerBuilder<OwnershipModel> {
     model.checker().threads(std::thread::available_parallelism().map_or(1, usize::from))
 }
 
 fn check_protocol(slot_counts: [u8; 3], foreign_slot_count: u8, stripe_count: u8) {
-    let checker = create_checker(slot_counts, foreign_slot_count, stripe_count, None).spawn_dfs().join();
-    println!(
-        "{slot_counts:?} slots, {foreign_slot_count} foreign, {stripe_count} stripes: {} states",
-        checker.unique_state_count()
-    );
+    check_model(create_model(slot_counts, foreign_slot_count, stripe_count));
+}
+
+fn check_model(model: OwnershipModel) {
+    let slot_counts = model.slot_counts;
+    let checker = create_checker(model.clone()).spawn_dfs().join();
+    println!("{model:?}: {} states", checker.unique_state_count());
+    checker.assert_no_discovery(NO_UNMARKED_LOG);
     checker.assert_no_discovery(NO_LOST_WRITE);
     checker.assert_no_discovery(NO_MISSING_OBJECT);
     if slot_counts[0] > 1 && slot_counts[1] > 0 {
@@ -49,11 +51,17 @@ fn truncation_of_a_full_window_in_two_stripes_loses_no_acknowledged_record() {
 }
 
 #[test]
+fn abandoned_commit_loses_no_acknowledged_record() {
+    check_model(OwnershipModel { has_waiting_commits: true, ..create_model([2, 0, 0], 0, 2) });
+}
+
+#[test]
 #[ignore = "takes several minutes of CPU time"]
 fn larger_models_lose_no_acknowledged_record() {
     check_protocol([4, 1, 0], 0, 1);
     check_protocol([4, 1, 0], 3, 1);
     check_protocol([2, 1, 1], 0, 2);
+    check_model(OwnershipModel { has_waiting_commits: true, ..create_model([2, 1, 0], 0, 2) });
 }
 
 #[test]
@@ -74,10 +82,16 @@ fn removing_any_rule_violates_a_property() {
         (SwapWithoutFencingNewOwner, [1, 1, 0], 0),
         (ClaimForgetsEarlierStreams, [1, 0, 0], 0),
         (SweepNamedStream, [1, 0, 0], 0),
+        (ReleaseOmitsAbandonedCommit, [1, 0, 0], 0),
+        (ClaimForgetsUnsampledEpoch, [1, 0, 0], 0),
     ] {
-        let builder = create_checker(slot_counts, foreign_slot_count, 2, Some(defect));
+        let builder = create_checker(OwnershipModel {
+            has_waiting_commits: defect == ReleaseOmitsAbandonedCommit,
+            defect: Some(defect),
+            ..create_model(slot_counts, foreign_slot_count, 2)
+        });
         let checker = builder.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-        let violation = [NO_LOST_WRITE, NO_MISSING_OBJECT]
+        let violation = [NO_LOST_WRITE, NO_MISSING_OBJECT, NO_UNMARKED_LOG]
             .into_iter()
             .find_map(|name| Some((name, checker.discovery(name)?)));
         let (name, path) = violation.unwrap_or_else(|| panic!("{defect:?} violates no property"));

@@ -335,3 +335,34 @@ async fn view_that_needs_a_refresh_waits_for_one_probe_of_a_slow_store() {
     assert_eq!(get_full_list(&view).iter().map(|entry| entry.summary.row_count).sum::<u32>(), 2);
     assert!(cluster.get_time() - start_time < latency, "{:?}", cluster.get_time() - start_time);
 }
+
+/// A refresh that ended below the visible sequence number could end within the rows of a commit's checkpoint.
+#[tokio::test(start_paused = true)]
+async fn late_refresh_extends_to_the_visible_sequence_number() {
+    let mut built_counts = Vec::new();
+    // With the later delays, only one advance or none still expects a search.
+    for delay_seconds in [1.0, 1.4, 1.8, 2.2, 2.6] {
+        let commit_interval = std::time::Duration::from_secs(10_000_000);
+        let config =
+            IndexerConfig { commit_interval, max_inline_advance_bytes: 0, ..IndexerConfig::default() };
+        let cluster = Cluster::start(22, 1, config).await;
+        // An advance refreshes four indexes of a tenant at once, so the fifth starts after 20 s and ends after 40 s.
+        let indexes = [1, 2, 3, 4, 5, 6].map(|uuid| create_index(uuid, 1));
+        let write_slow_line = async |index, number| {
+            let batch = cluster.create_batch(index, &create_lines(number..number + 1));
+            cluster.send_batch(&WriteBatch { tenant: Some(20_000), ..batch }).await;
+        };
+        let lines = create_lines(0..1);
+        futures::future::join_all(indexes.iter().map(|index| cluster.write_documents(index, &lines))).await;
+        for _ in 0..2 {
+            futures::future::join_all(indexes.iter().map(|index| cluster.assert_lines(index, 1))).await;
+        }
+        cluster.sleep_seconds(delay_seconds).await;
+        futures::future::join_all(indexes[..5].iter().map(|index| write_slow_line(index, 1))).await;
+        cluster.sleep_seconds(30.0).await;
+        write_slow_line(&indexes[4], 2).await;
+        cluster.sleep_seconds(40.0).await;
+        built_counts.push(cluster.get_node(0).get_metric("built_rows_total") - 6);
+    }
+    assert!(built_counts.contains(&6) && !built_counts.contains(&5), "{built_counts:?}");
+}
