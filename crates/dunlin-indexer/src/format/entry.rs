@@ -41,7 +41,7 @@ pub(crate) enum Value {
     /// `None` for a deleted index. That entry is kept forever, so that no stale sender recreates the index.
     Index(Option<IndexSettings>),
     Segment(Segment),
-    /// A bundle that has not been deleted. It is garbage if no segment lies in it.
+    /// A bundle, or a replaced checkpoint, that has not been deleted. It is garbage if no segment lies in it.
     Object {
         byte_count: u64,
         wait: Option<ObjectWait>,

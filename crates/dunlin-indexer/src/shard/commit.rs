@@ -371,9 +371,11 @@ impl Shard {
         let changes =
             changes.into_iter().chain(checkpoint_changes).chain(bundle_changes).chain(segment_changes);
         self.change_manifest(|| committer.apply_changes(changes, &mut object_changes))?;
-        for object in [self.upload_pages(committer).await?, replaced_checkpoints].concat() {
-            object_changes.replaced_pages.extend([object, compute_mirror_id(self.id, object)]);
-        }
+        let add_mirrors = |objects: Vec<ObjectId>| {
+            objects.into_iter().flat_map(|object| [object, compute_mirror_id(self.id, object)]).collect()
+        };
+        object_changes.replaced_pages = add_mirrors(self.upload_pages(committer).await?);
+        object_changes.replaced_checkpoints = add_mirrors(replaced_checkpoints);
 
         let stream =
             StreamReference { stream: self.log.get_stream_id(), epoch: self.epoch, start: replay_start };

@@ -54,6 +54,7 @@ pub(crate) struct ObjectChanges {
     /// Changes of each bundle's live bytes.
     pub live_bytes: BTreeMap<ObjectId, i64>,
     pub replaced_pages: Vec<ObjectId>,
+    pub replaced_checkpoints: Vec<ObjectId>,
     /// Whether the head lists each id directory whose entry changed. Its object is live or garbage as a whole.
     directories: BTreeMap<ObjectId, bool>,
 }
@@ -85,7 +86,7 @@ pub(crate) struct ObjectTable {
     /// The bundles whose live segments are all damaged, with the time from which their other bytes may be erased.
     /// `None` once they are.
     erasure_times: BTreeMap<ObjectId, Option<Duration>>,
-    /// Buffer checkpoints are treated as pages throughout.
+    /// The pages and buffer checkpoints of the last confirmed head.
     pages: BTreeSet<ObjectId>,
     garbage: BTreeMap<ObjectId, Garbage>,
     /// Split objects from the start of their upload until a head lists them.
@@ -256,6 +257,9 @@ impl ObjectTable {
                     self.changed_objects.insert(object);
                 }
             }
+        }
+        for checkpoint in changes.replaced_checkpoints {
+            self.add_garbage(checkpoint, now);
         }
         for page in changes.replaced_pages {
             self.garbage

@@ -96,3 +96,40 @@ async fn one_view_refreshes_many_checkpointed_indexes() {
         assert_eq!(cluster.read_documents(index, entries).await.unwrap().len(), 3);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn successor_continues_the_deletion_wait_of_checkpoints() {
+    check_deletion_across_restart(IndexerConfig::default().manifest_page_bytes).await;
+}
+
+/// Expected failure: see `journal/bugs/new-owner-restarts-deletion-of-checkpoints.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "garbage has outlived its bound")]
+async fn successor_continues_the_deletion_wait_of_pages() {
+    check_deletion_across_restart(256).await;
+}
+
+async fn check_deletion_across_restart(manifest_page_bytes: usize) {
+    let config =
+        IndexerConfig { min_checkpoint_index_count: 4, manifest_page_bytes, ..IndexerConfig::default() };
+    let cluster = Cluster::start(5, 1, config).await;
+    let indexes = Vec::from_iter((1..=INDEX_COUNT).map(|uuid| create_index(uuid, 1)));
+    for number in 0..8 {
+        write_round(&cluster, &indexes, number).await;
+    }
+    assert!(cluster.get_node(0).get_metric("checkpoints_total") > 0);
+    for index in &indexes {
+        cluster.change_index(ShardId(1), IndexChange::Delete(index.uuid)).await;
+    }
+    cluster.sleep_seconds(15.0).await;
+    let report = cluster.verify_bucket().await;
+    let garbage_keys = [report.pending_deletion_keys, report.unreferenced_keys].concat();
+    assert!(!garbage_keys.is_empty());
+    cluster.sleep_seconds(165.0).await;
+    cluster.restart_all_nodes().await;
+    // The documented bound is 6 minutes, and 25 s more for the failure.
+    cluster.sleep_seconds(205.0).await;
+    let mut remaining_keys = cluster.list_keys("data-");
+    remaining_keys.retain(|key| garbage_keys.contains(key));
+    assert_eq!(remaining_keys, [""; 0], "garbage has outlived its bound");
+}
