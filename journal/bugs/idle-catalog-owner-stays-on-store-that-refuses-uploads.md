@@ -6,6 +6,6 @@
 - **Fix.** An idle stream that uses a store without `meta/` probes both stripes every 2 s. If exactly one fails, the indexer uploads empty slots, whose outcomes decide a replacement as for a busy stream.
 - **Dropped attempt.** Regular empty slots passed the reproduction too. But if both stripes refused them, the indexer would lose shards that still serve reads and that no successor can fence.
 - **Cost.** With several stores, one more PUT a second for each idle indexer. It stores nothing.
-- **Limit.** With one store, or over 12, an idle indexer still detects refused uploads only at its next one. If it dies first, and one of its prefixes refuses every node's uploads, it cannot be taken over:
-  `idle_indexer_leaves_a_log_prefix_that_refuses_uploads`, an expected failure. The same probes every 10 s passed that test, and were dropped: `idle_node_only_probes_and_sweeps` requires that an idle indexer of one store sends no PUT.
-- **Tests.** `idle_catalog_owner_stays_on_store_that_refuses_uploads.py`, and `idle_stream_reports_the_failure_of_exactly_one_stripe` in `dunlin-log`.
+- **With one store,** or over 12, an idle indexer detected refused uploads only at its next one, and could not be taken over if it died first. It now sends the same probes every 10 s, and every 2 s after a failure.
+  That costs 0.2 PUTs a second. It had been rejected once, because `idle_node_only_probes_and_sweeps` allowed no PUT. That test now allows exactly these, and checks that they store nothing.
+- **Tests.** `idle_indexer_leaves_a_log_prefix_that_refuses_uploads`, `idle_catalog_owner_stays_on_store_that_refuses_uploads.py`, and `idle_stream_reports_the_failure_of_exactly_one_stripe` in `dunlin-log`.

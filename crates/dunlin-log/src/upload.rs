@@ -38,6 +38,8 @@ const FAST_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_PROBE_LATENCY: Duration = Duration::from_millis(300);
 const LATENCY_SAMPLE_COUNT: u32 = 3;
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// For a stream whose stripes are both in the store of `meta/`, where only a single prefix can refuse uploads alone.
+const RECORD_STORE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 /// The duration of a smaller upload is attributed to latency, which concurrent attempts do not raise.
 const MIN_SLOW_TRANSFER_BYTES: u64 = 1_000_000;
 /// Multiplies the duration that the last slow transfer predicts, since a commit may take half of the bandwidth.
@@ -170,17 +172,19 @@ pub(crate) async fn run_uploads(stream: &Stream) {
     }
 }
 
-/// Lets a stream without uploads detect that one of several stores refuses them. A failure of both stripes is not
+/// Lets a stream without uploads detect that one stripe refuses them. A failure of both stripes is not
 /// reported: no successor could fence the stream, and its shards still serve reads.
 pub(crate) async fn run_idle_probes(stream: &Stream) {
     let find_store =
         |stripe| find_avoidable_store(&stream.store, layout::get_log_prefix_index(stream.id, stripe));
-    if layout::list_stripes(stream.id).find_map(find_store).is_none() {
-        return;
-    }
+    let uses_other_store = layout::list_stripes(stream.id).find_map(find_store).is_some();
     loop {
         let confirmed_slot = stream.state.lock().confirmed.slot;
-        stream.environment.sleep(IDLE_PROBE_INTERVAL).await;
+        let is_frequent = uses_other_store || stream.state.lock().has_failed_idle_probe;
+        stream
+            .environment
+            .sleep(if is_frequent { IDLE_PROBE_INTERVAL } else { RECORD_STORE_PROBE_INTERVAL })
+            .await;
         let is_idle = stream.state.lock().confirmed.slot == confirmed_slot;
         let probes = layout::list_stripes(stream.id).filter(|_| is_idle).map(|stripe| {
             stream.store.probe_upload_latency(format_probe_key(stream, stripe as u64), IDLE_PROBE_INTERVAL)

@@ -205,7 +205,12 @@ async fn idle_node_only_probes_and_sweeps() {
     cluster.sleep_seconds(60.0).await;
     cluster.get_node(0).backend.take_requests();
     cluster.sleep_seconds(600.0).await;
-    let requests = cluster.get_node(0).backend.take_requests();
+    let mut requests = cluster.get_node(0).backend.take_requests();
+    // Each stripe of the log gets one upload probe every 10 s, which stores nothing.
+    let probe_count =
+        requests.extract_if(.., |(_, key)| key.starts_with("log-") && key.ends_with("/probe")).count();
+    assert!(probe_count <= 120, "{probe_count}");
+    assert!(!cluster.list_keys("log-").iter().any(|key| key.ends_with("/probe")));
     assert!(
         requests.iter().all(
             |(method, key)| *method == Method::List || (*method == Method::Get && key.ends_with("/head"))

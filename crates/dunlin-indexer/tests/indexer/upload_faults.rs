@@ -185,9 +185,7 @@ async fn release_includes_a_commit_that_waits_for_the_log() {
     }
 }
 
-/// Expected failure: see `journal/bugs/idle-catalog-owner-stays-on-store-that-refuses-uploads.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no successor serves the shards")]
 async fn idle_indexer_leaves_a_log_prefix_that_refuses_uploads() {
     let cluster = Cluster::start(1, 2, IndexerConfig::default()).await;
     let (index, prefix) = (create_index(1, 1), list_used_log_prefixes(&cluster).remove(0));
