@@ -43,7 +43,7 @@ Nodes of 0.4.0 ignore the marker.
 |---|---|
 | A move without `dunlin retire` | A copy leaves no trace in the original. Refusing writes whenever another store is silent would not help with one store. |
 | One of several stores is restored from under 10 s before a kill | It is the missing newest slots again. `verify --backup` fails it, since the logs are open. |
-| A shard loses its head, claim marker, data objects and log together | The bucket then equals one in which the shard is new. |
+| A shard loses its head, claim marker, data objects and log, and [`meta/written-shards`](bugs/deleted-shard-opens-empty.md) is lost too | The bucket then equals one in which the shard is new. |
 | The catalog and a shard both lose a longer retention with their logs | No object of either holds it. That takes a log that was given up, or a copy that `verify` now fails. |
 | MinIO with several drives skips a write's condition without a read quorum | It answers as for a correct write, and only during a fault, so no start-up check sees it. A read after each write would not help: the fence is already overwritten. |
 

@@ -42,6 +42,7 @@ mod upload_priority;
 mod verify;
 mod view_pacing;
 mod warming;
+mod written_shards;
 
 use std::sync::Arc;
 

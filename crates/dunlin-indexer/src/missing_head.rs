@@ -22,6 +22,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
 
 use crate::node::Node;
+use crate::written_shards::{describe_list_trace, read_written_shards};
 
 const CLAIM_MARKER: &str = "claimed";
 /// An operator overwrites a claim marker with this to give up the shard's log records.
@@ -95,8 +96,12 @@ async fn find_trace(node: &Node, shard: ShardId) -> Result<Option<String>> {
         // Read first: if it exists, so does the marker of every shard in the log.
         let are_markers_complete = has_claim_marker(store, ShardId::CATALOG).await?;
         let key = layout::format_claim_key(shard);
-        if let Some(marker) = store.get_object(&key).await? {
+        let (marker, written_shards) = try_join(store.get_object(&key), read_written_shards(store)).await?;
+        if let Some(marker) = marker {
             return Ok((marker.bytes.trim_ascii() != DISCARD_MARKER.as_bytes()).then_some(key));
+        }
+        if written_shards.contains(&shard) {
+            return Ok(Some(describe_list_trace(shard)));
         }
         if are_markers_complete && !was_shard_logged(node, shard).await? {
             return Ok(None);

@@ -57,7 +57,7 @@ async fn read_intact_heads(store: &Store) -> Result<Vec<Head>> {
     Ok(read_each_head(store).await?.into_iter().flatten().collect())
 }
 
-fn collect_streams(heads: &[Head]) -> BTreeSet<StreamId> {
+pub(crate) fn collect_streams(heads: &[Head]) -> BTreeSet<StreamId> {
     heads.iter().flat_map(|head| &head.streams).map(|reference| reference.stream).collect()
 }
 

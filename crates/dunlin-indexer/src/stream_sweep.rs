@@ -17,8 +17,10 @@ use crate::format::head::{CONCURRENT_READ_COUNT, Head, read_all_heads};
 use crate::head_copy::read_newer_copy;
 use crate::missing_head::read_head_object;
 use crate::node::Node;
+use crate::retirement::collect_streams;
+use crate::written_shards::record_written_shards;
 
-async fn list_named_streams(node: &Node) -> Result<BTreeSet<StreamId>> {
+async fn read_heads_and_copies(node: &Node) -> Result<Vec<Head>> {
     let mut unread_shards = node.store.list_claimed_shards().await?;
     unread_shards.extend((0..node.membership.get_state().get_shard_count() as u16).map(ShardId));
     let mut heads = read_all_heads(&node.store).await?;
@@ -31,7 +33,7 @@ async fn list_named_streams(node: &Node) -> Result<BTreeSet<StreamId>> {
         let stored = read_head_object(node, shard, ReadOptions::default()).await?;
         heads.push(Head::decode(shard, stored.as_ref().map(|stored| &stored.bytes))?);
     }
-    Ok(heads.iter().flat_map(|head| &head.streams).map(|reference| reference.stream).collect())
+    Ok(heads)
 }
 
 /// Fences `streams`, and sweeps those that no head names.
@@ -39,7 +41,9 @@ pub(crate) async fn sweep_streams(node: &Node, streams: &[StreamId]) -> Result<(
     let fenced_streams =
         try_join_all(streams.iter().map(|&stream| fence_stream(&node.environment, &node.store, stream)))
             .await?;
-    let named_streams = list_named_streams(node).await?;
+    let heads = read_heads_and_copies(node).await?;
+    record_written_shards(&node.store, &heads).await?;
+    let named_streams = collect_streams(&heads);
     let unnamed_streams = fenced_streams.iter().filter(|fenced| !named_streams.contains(&fenced.stream));
     try_join_all(unnamed_streams.map(|fenced| sweep_stream(&node.store, fenced))).await.map(drop)
 }
@@ -61,7 +65,7 @@ pub(crate) async fn run_stream_sweeps(node: &Node) -> Infallible {
 /// the previous pass; such a node then starts another stream.
 async fn sweep_unnamed_streams(node: &Node, unnamed_streams: &mut BTreeSet<StreamId>) -> Result<()> {
     let mut listings = list_streams(&node.store).await?;
-    let named_streams = list_named_streams(node).await?;
+    let named_streams = collect_streams(&read_heads_and_copies(node).await?);
     listings.retain(|listing| listing.data_object_count > 0 && !named_streams.contains(&listing.stream));
     let due_listings =
         listings.iter().filter(|listing| listing.is_sealed || unnamed_streams.contains(&listing.stream));

@@ -25,6 +25,7 @@ use crate::format::redundancy::select_record;
 use crate::format::{compute_split_object, format_object_key};
 use crate::head_copy::{create_older_head_error, read_newer_copy};
 use crate::missing_head::{create_missing_head_error, describe_log_trace};
+use crate::written_shards::{describe_list_trace, read_written_shards};
 
 const CONCURRENT_READ_COUNT: usize = 8;
 /// One read of an id directory has this many buckets, or about 64 MiB.
@@ -40,7 +41,7 @@ pub struct StoreReport {
     pub segment_bytes: u64,
     /// Heads, manifest pages, buffer checkpoints, their mirrors, id directories, and bundles with a live segment.
     pub referenced_keys: Vec<String>,
-    /// Bundles that a manifest lists as garbage, and that still exist.
+    /// Objects that a manifest lists as garbage, and that still exist.
     pub pending_deletion_keys: Vec<String>,
     /// Other data objects, and the log objects of streams that no head names. Fences are not listed.
     pub unreferenced_keys: Vec<String>,
@@ -132,6 +133,9 @@ async fn find_missing_heads(store: &Store, heads: &[Head], objects: &[ObjectMeta
     for shard in list_logged_shards(store).await? {
         add_trace(shard, &describe_log_trace(shard));
         add_trace(ShardId::CATALOG, &describe_log_trace(shard));
+    }
+    for shard in read_written_shards(store).await? {
+        add_trace(shard, &describe_list_trace(shard));
     }
     heads.iter().filter(|head| head.swap_count > 0).for_each(|head| _ = traces.remove(&head.shard));
     let mut errors = Vec::new();

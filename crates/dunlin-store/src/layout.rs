@@ -5,6 +5,7 @@
 //! meta/shards/{shard}/head              shard head; compare-and-swap
 //! meta/head-copies/{shard}/{swap count} copy of a shard head; immutable
 //! meta/claims/{shard}                   claim marker: the shard has had a head; never deleted
+//! meta/written-shards                   the shards that had operations at a sweep of the log; compare-and-swap
 //! meta/clock                            rewritten to read the store's time; constant content
 //! meta/store-id                         in each store of `--store`: its random id; put-if-absent
 //! meta/store-list                       in each store: the ids of all, in order; put-if-absent
@@ -49,6 +50,7 @@ pub const COORDINATOR_KEY: &str = "meta/coordinator";
 pub const HEADS_PREFIX: &str = "meta/shards/";
 pub(crate) const HEAD_COPIES_PREFIX: &str = "meta/head-copies/";
 pub const CLAIMS_PREFIX: &str = "meta/claims/";
+pub const WRITTEN_SHARDS_KEY: &str = "meta/written-shards";
 pub const CLOCK_KEY: &str = "meta/clock";
 pub const STORE_ID_KEY: &str = "meta/store-id";
 pub const STORE_LIST_KEY: &str = "meta/store-list";

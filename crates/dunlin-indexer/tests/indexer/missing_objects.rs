@@ -440,3 +440,34 @@ async fn objects_of_the_newest_head_copy_are_kept_and_verified() {
     cluster.store.put_object(&copy_key, vec!["damaged".into()]).await.unwrap();
     assert!(verify_store(&cluster.store).await.unwrap().errors[0].message.contains(&copy_key));
 }
+
+#[tokio::test(start_paused = true)]
+async fn shard_whose_objects_are_all_deleted_stays_blocked_after_its_log_was_swept() {
+    for is_drained in [true, false] {
+        let (cluster, index) = (Cluster::start(1, 1, create_short_config()).await, create_index(1, 1));
+        cluster.write_documents(&index, &create_lines(0..3)).await;
+        if is_drained {
+            cluster.get_node(0).indexer.drain().await;
+            cluster.kill_node(0);
+        } else {
+            let number = cluster.restart_all_nodes().await;
+            cluster.sleep_seconds(200.0).await;
+            cluster.kill_node(number);
+        }
+        cluster.sleep_seconds(3.0).await;
+        // Shard 2 has had no write, so its loss is harmless.
+        let mut keys = cluster.list_keys("");
+        keys.retain(|key| key.split('/').any(|part| part == "00001" || part == "00002"));
+        cluster.store.delete_objects(&keys).await.unwrap();
+        let (head_key, errors) =
+            (layout::format_head_key(ShardId(1)), verify_store(&cluster.store).await.unwrap().errors);
+        assert!(matches!(&errors[..], [error] if error.message.starts_with(&head_key)), "{errors:?}");
+
+        cluster.assign_all_shards(cluster.start_node().await);
+        cluster.sleep_seconds(30.0).await;
+        assert_eq!(cluster.list_keys(layout::HEADS_PREFIX), [0, 2].map(ShardId).map(layout::format_head_key));
+        let marker_key = layout::format_claim_key(ShardId(1));
+        cluster.store.put_object(&marker_key, vec!["discard".into()]).await.unwrap();
+        cluster.assert_lines(&index, 0).await;
+    }
+}

@@ -51,10 +51,12 @@ async fn running_and_new_indexers_acknowledge_no_write_that_starts_after_a_retir
 async fn delayed_commit_does_not_change_a_retired_store() {
     let (cluster, index) = (Cluster::start(1, 1, IndexerConfig::default()).await, create_index(1, 1));
     let delay = std::time::Duration::from_secs(60);
-    cluster
-        .get_node(0)
-        .backend
-        .set_rule(move |_, key| key.starts_with(layout::HEADS_PREFIX).then_some(Fault::ApplyLate(delay)));
+    // A commit that precedes the first segment uploads no bundle, and must not be the delayed one.
+    let mut has_uploaded = false;
+    cluster.get_node(0).backend.set_rule(move |method, key| {
+        has_uploaded |= method == Method::Put && key.starts_with("data-");
+        (has_uploaded && key.starts_with(layout::HEADS_PREFIX)).then_some(Fault::ApplyLate(delay))
+    });
     cluster.write_documents(&index, &create_lines(0..3)).await;
     cluster.sleep_seconds(20.0).await;
     cluster.kill_node(0);
