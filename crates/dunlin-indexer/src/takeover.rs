@@ -39,6 +39,9 @@ use crate::warming::prefetch_id_hashes;
 /// Between the starts of head reads while another node is expected to release the shard.
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Between head reads while a takeover waits for the old owner's log.
+const STREAM_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
 /// A node that was sealed while it has no leader was probably replaced. It lets its successors finish for this
 /// long before it claims its shards again, since each such claim would restart their takeover.
 const RECLAIM_DELAY: Duration = Duration::from_secs(5);
@@ -201,6 +204,22 @@ async fn read_head(node: &Node, shard: ShardId, is_duplicated: bool) -> Result<O
     Ok(ObtainedHead { head, etag, committed_state: None, is_offered: false })
 }
 
+/// Returns once the stored head no longer names some stream of `head`, whose prefixes may never answer. Its owner can
+/// release the shard without them. A mere commit does not count, since a takeover must still seal that stream.
+async fn wait_until_stream_is_dropped(node: &Node, head: &Head) {
+    let key = layout::format_head_key(head.shard);
+    while !head.streams.is_empty() {
+        node.environment.sleep(STREAM_POLL_INTERVAL).await;
+        let Ok(Some(stored)) = node.store.get_object(&key).await else { continue };
+        let Ok(current) = Head::decode(head.shard, Some(&stored.bytes)) else { continue };
+        let is_named = |stream| current.streams.iter().any(|reference| reference.stream == stream);
+        if !head.streams.iter().all(|reference| is_named(reference.stream)) {
+            return;
+        }
+    }
+    std::future::pending().await
+}
+
 /// The shards whose records this node reads together. The list is the same before and after their assignment,
 /// so that a replay asks for the ranges that were prefetched.
 fn list_replayed_shards(node: &Node) -> Vec<ShardId> {
@@ -310,7 +329,12 @@ impl Takeover {
             matches!(self.node.store.get_object(&key).await, Ok(Some(_)))
         };
         let mut reads: FuturesUnordered<_> = layout::list_stripes(reference.stream).map(has_marker).collect();
-        reads.next().await == Some(true)
+        let is_first_sealed = tokio::select! {
+            biased;
+            result = reads.next() => result == Some(true),
+            () = wait_until_stream_is_dropped(&self.node, head) => return false,
+        };
+        is_first_sealed
             || self.node.environment.run_with_timeout(SECOND_STRIPE_TIMEOUT, reads.next()).await
                 == Some(Some(true))
     }
@@ -366,6 +390,7 @@ impl Takeover {
             biased;
             () = wait_until_outdated, if is_prepared => return Ok(None),
             result = try_join3(load_committed_state, try_join_all(recoveries), check_copies) => result,
+            () = wait_until_stream_is_dropped(&node, &head) => return Ok(None),
         };
         let ((manifest, history, checkpoints), recoveries, ()) = match result {
             // An owner that commits before it is sealed deletes the log objects that only `head` needed.

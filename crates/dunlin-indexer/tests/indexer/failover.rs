@@ -434,7 +434,12 @@ async fn replay_from_outdated_head_loses_nothing_and_reports_no_corruption() {
             (method == Method::Put && key.starts_with("data-")).then_some(Fault::Lose)
         });
         let is_seal_write = |method, key: &str| method == Method::Put && key.ends_with("/sealed");
-        successor.backend.set_rule(move |method, key| is_seal_write(method, key).then_some(Fault::Lose));
+        // A successor that could read the released head would not seal the stream.
+        let mut is_sealing = false;
+        successor.backend.set_rule(move |method, key| {
+            is_sealing |= is_seal_write(method, key);
+            (is_seal_write(method, key) || is_sealing && key.ends_with("/head")).then_some(Fault::Lose)
+        });
         for number in 0..5 {
             cluster.write_documents(&index, &create_lines(number..number + 1)).await;
         }
@@ -445,6 +450,8 @@ async fn replay_from_outdated_head_loses_nothing_and_reports_no_corruption() {
         wait_until(&cluster, has_sent_seal).await;
         owner.backend.clear_rule();
         wait_until(&cluster, || cluster.list_keys(&first_slot_key).is_empty()).await;
+        successor.backend.set_rule(|_, key| key.ends_with("/head").then_some(Fault::Lose));
+        wait_until(&cluster, || count_seals(&cluster) == 1).await;
         successor.backend.clear_rule();
         cluster.assert_lines(&index, 5).await;
         assert_eq!((count_seals(&cluster), successor.get_metric("background_errors_total")), (1, 0));

@@ -239,3 +239,26 @@ async fn successor_seals_no_stripe_while_the_store_of_the_other_is_down() {
     takeover.await.expect("the owner has not released its shards");
     cluster.assert_lines(&index, 10).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn successor_that_waits_for_the_old_log_notices_a_release() {
+    // The successor fences the stream of an owner that is no member, and otherwise only reads its seal markers.
+    for is_member in [false, true] {
+        let (cluster, index) = (Cluster::start(1, 2, IndexerConfig::default()).await, create_index(1, 1));
+        cluster.write_documents(&index, &create_lines(0..10)).await;
+        let stream = dunlin_log::list_streams(&cluster.store).await.unwrap()[0].stream;
+        cluster.get_node(1).backend.set_rule(move |_, key| {
+            let is_in_stripe = |stripe| key.starts_with(&layout::format_stripe_prefix(stream, stripe));
+            layout::list_stripes(stream).any(is_in_stripe).then_some(Fault::Delay(FOREVER))
+        });
+        cluster.get_node(0).host.set_paused(true);
+        cluster.set_member(0, is_member);
+        cluster.assign_all_shards(1);
+        cluster.sleep_seconds(5.0).await;
+        cluster.get_node(0).host.set_paused(false);
+        let start_time = cluster.get_time();
+        cluster.assert_lines(&index, 10).await;
+        let duration = cluster.get_time() - start_time;
+        assert!(duration < Duration::from_secs(7), "is_member {is_member}: {duration:?}");
+    }
+}
