@@ -37,6 +37,7 @@ mod state;
 mod stream_sweep;
 mod table_budget;
 mod takeover;
+mod takeover_detection;
 mod upload_monitor;
 mod upload_priority;
 mod verify;

@@ -34,6 +34,7 @@ use crate::shard::history::{ClaimedHead, HistoryLoad, split_history};
 use crate::shard::id_hashes::IdPrefetch;
 use crate::state::checkpoint::AppliedCheckpoint;
 use crate::state::{ShardState, UncommittedRecord};
+use crate::takeover_detection::create_takeover_detector;
 use crate::warming::prefetch_id_hashes;
 
 /// Between the starts of head reads while another node is expected to release the shard.
@@ -103,6 +104,7 @@ pub(crate) async fn own_shard(
     shard: ShardId,
     previous_owner: Option<NodeId>,
 ) {
+    log.set_takeover_detector(create_takeover_detector(&node));
     log.start_first_slot();
     // It runs beside the reads of the takeover. The claim repeats it after a failure.
     let (approval_node, approval_log) = (node.clone(), log.clone());

@@ -21,6 +21,7 @@
 
 mod fencing;
 mod format;
+mod gap_check;
 mod metrics;
 mod pacing;
 mod prefix_probes;
@@ -40,6 +41,7 @@ pub use fencing::{
     put_seal_markers, sweep_stream,
 };
 pub use format::{LogPayload, LogPosition, LogRecord, is_marker, read_object_payloads};
+pub use gap_check::TakeoverDetector;
 pub use metrics::LogMetrics;
 pub use prefixes::is_stream_reachable;
 pub use replay::{RecoveredRecords, ReplayTarget, StreamReplay, list_logged_shards};

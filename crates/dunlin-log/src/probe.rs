@@ -8,6 +8,7 @@ use dunlin_core::MonotonicTime;
 use dunlin_store::{BackendError, layout};
 use futures::stream::{FuturesUnordered, StreamExt};
 
+use crate::gap_check::check_after_gap;
 use crate::prefixes::find_avoidable_store;
 use crate::writer::Stream;
 
@@ -87,7 +88,10 @@ async fn probe_store(stream: &Stream, stripe: usize, store_index: usize) {
 
 async fn probe_seal(stream: &Stream, stripe: usize, start_time: MonotonicTime) {
     match stream.store.get_backend().get_object(&layout::format_seal_key(stream.id, stripe), None).await {
-        Err(BackendError::NotFound) => stream.record_confirmation(stripe, start_time),
+        Err(BackendError::NotFound) => {
+            stream.record_confirmation(stripe, start_time);
+            check_after_gap(stream).await;
+        }
         Ok(_) => stream.mark_fenced("found its seal marker"),
         Err(BackendError::Throttled) => {
             let throttle_time = &mut stream.state.lock().throttle_time;

@@ -16,6 +16,7 @@ use futures::future::{abortable, join_all, pending};
 use futures::stream::{FuturesUnordered, StreamExt};
 
 use crate::format::is_marker;
+use crate::gap_check::check_after_gap;
 use crate::pacing::{MAX_STALL_INTERVAL, MIN_CANCELLED_BYTES, PendingAttempt, compute_upload_interval};
 use crate::prefixes::find_avoidable_store;
 use crate::state::SlotUpload;
@@ -264,8 +265,10 @@ async fn upload_slot(stream: &Stream, upload: SlotUpload) -> UploadOutcome {
             };
         }
     }
+    let duration = stream.environment.get_monotonic_time() - start_time;
+    check_after_gap(stream).await;
     let (mut state, now) = (stream.state.lock(), stream.environment.get_monotonic_time());
-    state.upload_duration.add_sample(now - start_time, now);
+    state.upload_duration.add_sample(duration, now);
     if !stream.is_fenced() {
         state.confirm_slot(upload.extent, now);
     }

@@ -15,13 +15,14 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::format::ShardTail;
+use crate::gap_check::{GapCheck, TakeoverDetector, check_after_gap};
 use crate::pacing::CONGESTED_UPLOAD_DURATION;
 use crate::prefixes::{find_avoidable_store, generate_stream_id};
 use crate::state::WriterState;
 use crate::{LogMetrics, LogPayload, LogPosition, prefix_probes, probe, truncation, upload};
 
 /// A longer gap between the starts of two successful probes was an outage.
-const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(2);
+pub(crate) const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub struct LogConfig {
@@ -56,6 +57,7 @@ pub(crate) struct Stream {
     pub config: LogConfig,
     pub metrics: LogMetrics,
     pub state: Mutex<WriterState>,
+    pub gap_check: GapCheck,
     /// The distinct stores for whose failure earlier streams were replaced, the latest first.
     failed_store_indexes: Vec<usize>,
     /// The start of the latest probe that found no seal marker, in nanoseconds.
@@ -252,6 +254,7 @@ impl LogWriter {
             config,
             state: Mutex::new(WriterState::new(metrics.appended_bytes.clone())),
             metrics,
+            gap_check: GapCheck::default(),
             failed_store_indexes,
             confirmation_nanos: AtomicU64::new(0),
             response_nanos: AtomicU64::new(0),
@@ -422,6 +425,16 @@ impl LogWriter {
 
     pub async fn wait_until_fenced(&self) {
         self.stream.wait_until_fenced().await;
+    }
+
+    /// After a pause or an outage, `detector` runs before the next slot is confirmed. Only the first call has an effect.
+    pub fn set_takeover_detector(&self, detector: TakeoverDetector) {
+        let _ = self.stream.gap_check.detector.set(detector);
+    }
+
+    /// Runs the takeover detector if a pause or an outage has made that due.
+    pub async fn check_after_gap(&self) {
+        check_after_gap(&self.stream).await;
     }
 
     /// Ends the stream as if it had been fenced.

@@ -20,6 +20,7 @@ use super::{Committer, Phase, Shard};
 use crate::format::head::Head;
 use crate::handover::{HandoverOffer, OFFER_TIMEOUT};
 use crate::head_copy::write_head_copy;
+use crate::node::create_not_owner_error;
 
 /// How long the old owner's own swap waits for the successor's, which it would make fail.
 const SUCCESSOR_CLAIM_PERIOD: Duration = Duration::from_secs(1);
@@ -171,6 +172,11 @@ impl Shard {
             // No view is served any more, so the last writes need no confirmation by the log.
             None => self.upload_final_commit(&mut committer, applied_sequence).await?.head,
         };
+        // After the offer, a takeover during a pause could not be told from a successor's claim.
+        self.log.check_after_gap().await;
+        if self.log.is_fenced() {
+            return Err(create_not_owner_error(self.id));
+        }
         head.streams.clear();
         let content = head.encode()?;
         let mut pages = committer.manifest.list_stored_pages();
@@ -206,6 +212,11 @@ impl Shard {
         Ok(())
     }
 
+    /// Whether a successor may claim the shard without sealing this node's stream.
+    pub(crate) fn has_offer(&self) -> bool {
+        self.release.offer.get().is_some()
+    }
+
     pub(crate) fn is_moving_locally(&self) -> bool {
         self.release.is_stream_replaced.load(Ordering::Acquire)
             && !self.log.is_fenced()
@@ -217,14 +228,14 @@ impl Shard {
         self.release.is_stream_replaced.store(true, Ordering::Release);
         self.release.has_successor.store(true, Ordering::Release);
         self.request_commit();
-        self.wait_until(|| self.release.offer.get().is_some()).await.ok()?;
+        self.wait_until(|| self.has_offer()).await.ok()?;
         self.wait_for_offer().await
     }
 
     pub(crate) async fn wait_for_offer(&self) -> Option<HandoverOffer> {
         self.release.has_successor.store(true, Ordering::Release);
         self.progress_signal.notify_waiters();
-        let has_offer = self.wait_until(|| self.release.offer.get().is_some());
+        let has_offer = self.wait_until(|| self.has_offer());
         self.node.environment.run_with_timeout(OFFER_TIMEOUT, has_offer).await;
         let offer = self.release.offer.get()?.clone();
         Some(HandoverOffer { max_store_time: self.node.clock.get_upper_bound(), ..offer })

@@ -1,5 +1,7 @@
 //! A missing object gives an error that names it, and restoring it brings the data back.
 
+use std::time::Duration;
+
 use dunlin_core::{ErrorKind, ShardId};
 use dunlin_indexer::verify_store;
 use dunlin_protocol::*;
@@ -469,5 +471,45 @@ async fn shard_whose_objects_are_all_deleted_stays_blocked_after_its_log_was_swe
         let marker_key = layout::format_claim_key(ShardId(1));
         cluster.store.put_object(&marker_key, vec!["discard".into()]).await.unwrap();
         cluster.assert_lines(&index, 0).await;
+    }
+}
+
+/// A lifecycle rule deletes the fences and seal markers while their writer is paused in an upload.
+#[tokio::test(start_paused = true)]
+async fn paused_owner_acknowledges_no_write_after_its_fences_are_deleted() {
+    for seed in 0..24 {
+        let (cluster, index) = (Cluster::start(seed, 2, create_short_config()).await, create_index(1, 1));
+        cluster.write_documents(&index, &create_lines(0..1)).await;
+        cluster.sleep_seconds(10.0).await;
+        let old_owner = cluster.get_node(0);
+        // Otherwise it learns of the new assignment as it wakes, and releases its shards.
+        if seed % 2 == 0 {
+            cluster.freeze_cluster_state(0);
+        }
+        let (host, mut has_paused) = (old_owner.host.clone(), false);
+        old_owner.backend.set_rule(move |method, key| {
+            let is_slot = matches!(layout::parse_key(key), Some(layout::ParsedKey::Slot { .. }));
+            let must_pause = method == Method::Put && is_slot && !std::mem::replace(&mut has_paused, true);
+            must_pause.then(|| host.set_paused(true)).map(|()| Fault::Delay(Duration::from_secs(1)))
+        });
+        let batch = cluster.create_batch(&index, &create_lines(1..2));
+        let depose_owner = async {
+            cluster.sleep_seconds(0.5).await;
+            assert!(old_owner.host.is_paused());
+            cluster.set_member(0, false);
+            cluster.assign_all_shards(1);
+            cluster.wait_until_served().await;
+            for key in cluster.list_keys("log-") {
+                if cluster.store.get_object(&key).await.unwrap().is_some_and(|stored| stored.bytes == "fence")
+                {
+                    cluster.store.delete_objects(&[key]).await.unwrap();
+                }
+            }
+            old_owner.host.set_paused(false);
+        };
+        let (result, ()) = tokio::join!(cluster.call_node(0, &batch), depose_owner);
+        assert!(result.is_err(), "seed {seed}: the deposed owner acknowledged a write");
+        let later_batch = cluster.create_batch(&index, &create_lines(2..3));
+        assert!(cluster.call_node(0, &later_batch).await.is_err(), "seed {seed}");
     }
 }
