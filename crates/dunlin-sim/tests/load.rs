@@ -94,7 +94,10 @@ fn hot_services_get_replicas_and_no_search_fails_until_the_end_of_scale_in() {
         "--indexers 2 --searchers 3 --services 7 --search-rate 80 --line-rate 100 --bulk-rate 10 --time-scale 0.06",
     );
     assert!(report.error_counts.is_empty(), "{report}");
-    assert!(report.plateau_counts["Searcher search_loaded_replicas_total"] > 0.0, "{report}");
+    // Whether the last replica is loaded before the plateau or on it is chance.
+    let replica_count = report.surge_counts["Searcher search_loaded_replicas_total"];
+    println!("{replica_count} replicas were loaded");
+    assert!(replica_count >= 2.0, "{report}");
 }
 
 #[test]

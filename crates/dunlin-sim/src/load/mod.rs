@@ -270,6 +270,7 @@ impl LoadRun {
     async fn run_timeline(&self) {
         let (cluster, timeline, executor) = (&self.cluster, self.timeline, &self.cluster.executor);
         executor.sleep(timeline.ramp_start).await;
+        let normal_counts = self.sum_counters();
         let added_factor = if self.options.control { 0.0 } else { self.options.surge_factor - 1.0 };
         let added_count = (self.options.searchers as f64 * added_factor) as u32;
         (0..added_count).for_each(|_| _ = cluster.add_machine(Role::Searcher));
@@ -280,9 +281,13 @@ impl LoadRun {
             (cluster.store.inbound.get_byte_count() - uploaded_bytes) as f64 / ramp_duration.as_secs_f64();
         let (first_counts, duration) = (self.sum_counters(), timeline.plateau_end - timeline.plateau_start);
         futures::join!(self.inject_disturbance(duration, upload_rate), executor.sleep(duration));
-        let mut counts = self.sum_counters();
-        counts.iter_mut().for_each(|(name, count)| *count -= first_counts.get(name).unwrap_or(&0.0));
-        self.report.lock().plateau_counts = counts;
+        let [plateau_counts, surge_counts] = [first_counts, normal_counts].map(|earlier_counts| {
+            let mut counts = self.sum_counters();
+            counts.iter_mut().for_each(|(name, count)| *count -= earlier_counts.get(name).unwrap_or(&0.0));
+            counts
+        });
+        self.report.lock().plateau_counts = plateau_counts;
+        self.report.lock().surge_counts = surge_counts;
         let searchers = list_processes(cluster, Some(Role::Searcher));
         let drains = (1..=added_count).zip(searchers.iter().rev()).map(async |(number, process)| {
             executor.sleep(timeline.get_decline_duration() * number / added_count).await;

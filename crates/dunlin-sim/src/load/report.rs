@@ -62,6 +62,8 @@ pub struct LoadReport {
     pub cut_off_machines: BTreeSet<usize>,
     /// How much each counter rose on the plateau, by role and name.
     pub plateau_counts: BTreeMap<String, f64>,
+    /// The same for the ramp and the plateau together.
+    pub surge_counts: BTreeMap<String, f64>,
     pub plateau_search_count: usize,
     pub plateau_line_count: usize,
     pub acknowledged_line_count: usize,
