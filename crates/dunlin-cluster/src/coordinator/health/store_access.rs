@@ -55,8 +55,9 @@ pub(super) struct SharedStoreFailures {
     indexer_time: MonotonicTime,
     searcher_time: MonotonicTime,
     upload_time: MonotonicTime,
-    /// The roles for which `are_store_failures_scattered` holds in the current tick.
-    scattered_roles: Vec<Role>,
+    /// The last ticks in which `are_store_failures_scattered` held.
+    scattered_indexer_time: MonotonicTime,
+    scattered_searcher_time: MonotonicTime,
 }
 
 impl MemberObservations {
@@ -92,10 +93,13 @@ impl Observations {
     }
 
     pub(super) fn record_shared_store_failures(&mut self) {
-        let roles = [Role::Indexer, Role::Searcher].into_iter();
-        self.shared_store_failures.scattered_roles =
-            roles.filter(|&role| self.are_store_failures_scattered(role)).collect();
         let now = self.get_tick_time();
+        if self.are_store_failures_scattered(Role::Indexer) {
+            self.shared_store_failures.scattered_indexer_time = now;
+        }
+        if self.are_store_failures_scattered(Role::Searcher) {
+            self.shared_store_failures.scattered_searcher_time = now;
+        }
         let is_renewal_late = now - self.renewal_time > RECORD_LIFETIME / 2;
         let [are_indexers_failing, are_searchers_failing] =
             [Role::Indexer, Role::Searcher].map(|role| self.is_store_failure_shared(role));
@@ -122,8 +126,8 @@ impl Observations {
 
     /// Whether `row` has reported a failure for its timeout, while the leader and most of its role had none.
     fn has_reported_own_failure(&self, row: &MemberObservations) -> bool {
-        let SharedStoreFailures { indexer_time, searcher_time, upload_time, ref scattered_roles } =
-            self.shared_store_failures;
+        let failures = &self.shared_store_failures;
+        let SharedStoreFailures { indexer_time, searcher_time, upload_time, .. } = *failures;
         let (shared_time, timeout) = match row.member.role {
             Role::Indexer if row.load.has_failing_uploads => (indexer_time.max(upload_time), INDEXER_TIMEOUT),
             Role::Indexer => (indexer_time, INDEXER_TIMEOUT),
@@ -131,10 +135,16 @@ impl Observations {
         };
         // Under heavy throttling, any indexer may miss a few seconds of probes by chance.
         let timeout = if row.load.is_store_throttling { MAX_TIMEOUT } else { timeout };
-        let timeout =
-            if scattered_roles.contains(&row.member.role) { SCATTERED_FAILURE_TIMEOUT } else { timeout };
+        let scattered_time = match row.member.role {
+            Role::Indexer => failures.scattered_indexer_time,
+            _ => failures.scattered_searcher_time,
+        };
         (row.store.failure_time).is_some_and(|time| {
-            time < self.renewal_time && self.get_tick_time() - time.max(shared_time) >= timeout
+            let (now, start_time) = (self.get_tick_time(), time.max(shared_time));
+            // The last members to recover from scattered failures get their whole timeout.
+            time < self.renewal_time
+                && (now - start_time.max(scattered_time) >= timeout
+                    || now - start_time >= SCATTERED_FAILURE_TIMEOUT)
         })
     }
 

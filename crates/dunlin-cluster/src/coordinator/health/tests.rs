@@ -493,3 +493,19 @@ fn store_failures_of_a_changing_minority_quarantine_no_member() {
         assert_eq!(run_failures(&|index| index % 3 == 0, 6_000), if zone_count == 3 { 20 } else { 0 });
     }
 }
+
+#[test]
+fn last_members_to_recover_from_scattered_store_failures_are_not_quarantined() {
+    for role in [Role::Indexer, Role::Searcher] {
+        let mut model = Model::new(&[role; 60], 1);
+        for (failing_count, duration_millis) in
+            [(12, 12_000), (3, 1_000), (12, 12_000), (1, 1_000), (0, 1_000)]
+        {
+            for (index, request) in model.requests.iter_mut().enumerate() {
+                (request.load.is_store_unreachable, request.store_silence) = (index < failing_count, None);
+            }
+            model.run_for(duration_millis, is_on_time);
+            assert_eq!(model.list_quarantines().len(), 0, "{role:?}, {failing_count} failing");
+        }
+    }
+}
