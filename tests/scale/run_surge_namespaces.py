@@ -44,6 +44,8 @@ def parse_options() -> argparse.Namespace:
     add_option("--searcher-count", type=int, default=4)
     add_option("--surge-searcher-count", type=int, default=26)
     add_option("--link-megabytes", type=int, default=60, help="per second and direction")
+    add_option("--store-link-megabytes", type=int, help="limits the store's link too")
+    add_option("--store-queue-millis", type=int, default=1_000, help="what that link queues before it drops")
     add_option("--read-limit", type=int, default=70, help="store reads per second and prefix; tenth has 550")
     add_option("--time-scale", type=float, default=0.5)
     add_option("--bench-args", default="")
@@ -73,8 +75,8 @@ class Namespace:
         run_command(f"{self.prefix} ip link set eth0 mtu {MTU} up")
         run_command(f"{self.prefix} ip link set lo up")
 
-    def limit_link(self, megabytes_per_second: int) -> None:
-        discipline = f"root tbf rate {8 * megabytes_per_second}mbit burst 256k latency 100ms"
+    def limit_link(self, megabytes_per_second: int, queue_millis: int = 100) -> None:
+        discipline = f"root tbf rate {8 * megabytes_per_second}mbit burst 256k latency {queue_millis}ms"
         run_command(f"tc qdisc add dev port{self.index} {discipline}")
         run_command(f"{self.prefix} tc qdisc add dev eth0 {discipline}")
 
@@ -162,6 +164,8 @@ def run_surge(options: argparse.Namespace, blob_directory: str, cache_directory:
     for namespace in namespaces:
         if namespace in searchers or namespace.role == "indexer":
             namespace.limit_link(options.link_megabytes)
+        elif namespace.role == "blob" and options.store_link_megabytes:
+            namespace.limit_link(options.store_link_megabytes, options.store_queue_millis)
     start_at = max(earliest_start, time.time() - STORE_RESTART_S * SETUP_SCALE) + 3
     start_stage("timeline", start_at)
     while time.time() < start_at + END_S * options.time_scale + 2:
