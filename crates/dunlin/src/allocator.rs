@@ -10,7 +10,6 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::null_mut;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dunlin_core::{Environment, record_allocation};
@@ -27,12 +26,6 @@ const MAX_CLASS_BLOCK_COUNT: usize = 127;
 const RELEASE_INTERVAL: Duration = Duration::from_secs(10);
 /// Per `RELEASE_INTERVAL`.
 const MAX_IDLE_CPU_TIME: Duration = Duration::from_millis(400);
-/// mimalloc reuses the pages of such a block only for one that fits their range, so freed ones accumulate.
-const MIN_DISCARDED_SIZE: usize = 8 << 20;
-/// A multiple of every page size.
-const DISCARD_ALIGNMENT: usize = 64 << 10;
-
-static DISCARDS_LARGE_BLOCKS: AtomicBool = AtomicBool::new(false);
 
 /// `size` is from 1 to `MAX_CACHED_SIZE`.
 #[inline(always)]
@@ -132,22 +125,6 @@ pub fn release_free_memory() {
     mimalloc::collect(true);
 }
 
-/// While `is_enabled`, a block of at least `MIN_DISCARDED_SIZE` returns its pages to the operating system as it is freed.
-/// A periodic `release_free_memory` comes too late for threads that free and allocate hundreds of MiB in between.
-pub fn set_large_block_discarding(is_enabled: bool) {
-    DISCARDS_LARGE_BLOCKS.store(is_enabled, Ordering::Relaxed);
-}
-
-/// The caller must own the `size` bytes at `block`, whose content is lost.
-unsafe fn discard_large_block(block: *mut u8, size: usize) {
-    if size >= MIN_DISCARDED_SIZE && DISCARDS_LARGE_BLOCKS.load(Ordering::Relaxed) {
-        let offset = block.addr().next_multiple_of(DISCARD_ALIGNMENT) - block.addr();
-        let length = (size - offset) / DISCARD_ALIGNMENT * DISCARD_ALIGNMENT;
-        // SAFETY: the range consists of whole pages within the block. After a failure they only stay resident.
-        unsafe { libc::madvise(block.add(offset).cast(), length, libc::MADV_DONTNEED) };
-    }
-}
-
 /// Keeps free pages resident for longer than a commit interval. An indexer frees its buffers at each commit, and would
 /// otherwise fault the same pages in again.
 pub fn lengthen_purge_delay() {
@@ -185,10 +162,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         record_allocation(0, layout.size());
-        let Some(class) = classify_layout(layout) else {
-            unsafe { discard_large_block(block, layout.size()) };
-            return unsafe { MiMalloc.dealloc(block, layout) };
-        };
+        let Some(class) = classify_layout(layout) else { return unsafe { MiMalloc.dealloc(block, layout) } };
         if CACHE.try_with(|cache| unsafe { cache.push_block(class, block) }) != Ok(true) {
             unsafe { MiMalloc.dealloc(block, get_class_layout(class)) };
         }
@@ -245,18 +219,6 @@ mod tests {
                 "{size}: {class_size}"
             );
         }
-    }
-
-    #[test]
-    #[cfg(target_os = "linux")]
-    fn discards_only_the_pages_within_a_large_block() {
-        let (mut buffer, range) = (vec![1_u8; MIN_DISCARDED_SIZE + 200], 100..MIN_DISCARDED_SIZE + 100);
-        set_large_block_discarding(true);
-        // SAFETY: the range is within `buffer`, and a discarded page reads as zeros.
-        unsafe { discard_large_block(buffer[range.clone()].as_mut_ptr(), range.len()) };
-        set_large_block_discarding(false);
-        assert!(buffer[..range.start].iter().chain(&buffer[range.end..]).all(|&byte| byte == 1));
-        assert!(buffer[range].iter().filter(|&&byte| byte == 1).count() <= DISCARD_ALIGNMENT);
     }
 
     /// The test binary uses this allocator.

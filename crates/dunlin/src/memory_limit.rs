@@ -111,7 +111,6 @@ pub async fn charge_unreserved_memory(environment: Environment, limit_mib: u64) 
     let budget = environment.get_memory_budget();
     let charge = budget.create_reservation(UNRESERVED_MEMORY_TENANT);
     while let Some(resident_bytes) = memory_stats::memory_stats().map(|memory| memory.physical_mem) {
-        crate::allocator::set_large_block_discarding(resident_bytes > release_bytes / 3 * 2);
         if resident_bytes > release_bytes {
             environment.run_blocking(true, crate::allocator::release_free_memory);
         }
