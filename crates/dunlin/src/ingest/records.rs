@@ -37,6 +37,8 @@ pub const RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_TRACE_GAP: SignedDuration = SignedDuration::from_secs(1);
 /// The same for the parts of one line.
 const MAX_PART_GAP: SignedDuration = SignedDuration::from_mins(1);
+/// No time zone is further from UTC.
+const MAX_ZONE_OFFSET: SignedDuration = SignedDuration::from_hours(14);
 /// A record is closed after this many lines of other sources, even if the input never pauses.
 const MAX_INTERLEAVED_LINE_COUNT: u64 = 10_000;
 const MAX_OPEN_RECORD_COUNT: usize = 32;
@@ -466,6 +468,25 @@ impl RecordReader {
         }
     }
 
+    /// Leading columns `Date` and `Time` date the row, unless another column can be the same time with its zone.
+    fn find_row_time(&mut self, cells: &[(String, &str)]) -> Option<Timestamp> {
+        let cell_time = self.find_cell_time(cells);
+        let mut time_cells = cells.iter().filter(|(name, _)| is_time_column(name));
+        let (Some((date_name, date)), Some((time_name, time)), Some(_)) =
+            (time_cells.next(), time_cells.next(), time_cells.next())
+        else {
+            return cell_time;
+        };
+        if !date_name.eq_ignore_ascii_case("date") || !time_name.eq_ignore_ascii_case("time") {
+            return cell_time;
+        }
+        let text = format!("{} {}", decode_value(date).trim(), decode_value(time).trim());
+        let is_distant = |time: &Timestamp| {
+            cell_time.is_none_or(|cell_time| cell_time.duration_since(*time).abs() > MAX_ZONE_OFFSET)
+        };
+        self.parser.parse_value(&text).filter(is_distant).or(cell_time)
+    }
+
     /// The first cell that has a time, if it is the row's first or its column is named as a time. A number is a duration
     /// if its column's first one was no time, or if the column is named as `response_time` is and another has a written time.
     fn find_cell_time(&mut self, cells: &[(String, &str)]) -> Option<Timestamp> {
@@ -477,15 +498,9 @@ impl RecordReader {
         for (index, name, text) in &texts {
             let time = self.parser.parse_value(text);
             let Ok(number) = text.parse::<f64>() else {
-                // `Date` and `Time`, or `log_date` and `log_time`, form one time, which precedes that of a later column.
-                let read_with_time_of_day = || {
-                    let time_name = format!("{}time", name.to_lowercase().strip_suffix("date")?);
-                    let (.., time_text) = texts.iter().find(|other| other.1.to_lowercase() == time_name)?;
-                    self.parser.parse_value(&format!("{text} {time_text}"))
-                };
-                match time.or_else(read_with_time_of_day) {
+                match time {
+                    Some(_) => return time,
                     None => continue,
-                    time => return time,
                 }
             };
             // 0 often stands for an absent time.
@@ -541,7 +556,7 @@ impl RecordReader {
         let (time_key, mut time) = self.find_member_time(&members).unzip();
         let time_key = time_key.and_then(|key| key.or(time_field.as_deref()));
         if is_csv_row && time.is_none() && time_field.is_none() {
-            time = self.find_cell_time(&members);
+            time = self.find_row_time(&members);
         }
         self.check_override(time.is_some())?;
         let has_time_member = || TIME_FIELDS.iter().any(|path| find_member(&members, path).is_some());
