@@ -76,3 +76,8 @@ One run each, side by side. Indexers had 5 cores and were pinned to 2. Hosts too
 The failures are those of searches of up to an hour. Half, 90% and the last of the searchers coordinated their last narrow search of over 1 s after 95, 110 and 110 s of the cold start, and 25, 40 and 150 s of the scale-out.
 On the plateau, searchers' machines were 66% idle, and half of a leaf's wait was transit. The tail is the cold start, which lasts until second 110, the first seconds of a newly hot index, and the end of scale-in.
 After the zone's loss, 7,830 searches failed in 50 s. Bulks failed from 35 s after it until 55 s after its return; that was not traced.
+
+## Half of `tenth`, with congestion control
+
+**Question, written before the run.** Do [the windows on store reads](read-congestion.md) help or harm a cold start and a scale-out on separate machines, where a searcher's own link and CPU also make reads late?
+And where does the time go in the released design? The remaining budget allows half of `tenth`, with the same load per node.
