@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use dunlin_core::codec::RecordFormat;
-use dunlin_core::{Result, ShardId};
+use dunlin_core::{ErrorKind, Result, ShardId};
 use dunlin_store::layout::WRITTEN_SHARDS_KEY;
 use dunlin_store::{Store, StoredObject, SwapOutcome};
 
@@ -21,11 +21,21 @@ fn decode_shards(stored: Option<&StoredObject>) -> BTreeSet<ShardId> {
 }
 
 pub(crate) async fn read_written_shards(store: &Store) -> Result<BTreeSet<ShardId>> {
-    Ok(decode_shards(store.get_object(WRITTEN_SHARDS_KEY).await?.as_ref()))
+    match store.get_object(WRITTEN_SHARDS_KEY).await {
+        Err(error) if error.kind == ErrorKind::Corrupt => Ok(BTreeSet::new()),
+        stored => Ok(decode_shards(stored?.as_ref())),
+    }
 }
 
 pub(crate) async fn record_written_shards(store: &Store, heads: &[Head]) -> Result<()> {
-    let mut stored = store.get_object(WRITTEN_SHARDS_KEY).await?;
+    let mut stored = match store.get_object(WRITTEN_SHARDS_KEY).await {
+        // An object that the store cannot read has no ETag for a swap.
+        Err(error) if error.kind == ErrorKind::Corrupt => {
+            store.delete_objects(&[WRITTEN_SHARDS_KEY.to_owned()]).await?;
+            None
+        }
+        stored => stored?,
+    };
     loop {
         let mut shards = decode_shards(stored.as_ref());
         let listed_count = shards.len();

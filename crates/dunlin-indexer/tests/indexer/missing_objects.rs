@@ -513,3 +513,16 @@ async fn paused_owner_acknowledges_no_write_after_its_fences_are_deleted() {
         assert!(cluster.call_node(0, &later_batch).await.is_err(), "seed {seed}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn sweep_replaces_a_list_of_written_shards_that_the_store_cannot_read() {
+    let (cluster, index) = (Cluster::start(1, 1, create_short_config()).await, create_index(1, 1));
+    cluster.write_documents(&index, &create_lines(0..3)).await;
+    let mut is_deleted = false;
+    cluster.get_node(0).backend.set_rule(move |method, key| {
+        is_deleted |= method == Method::Delete && key == layout::WRITTEN_SHARDS_KEY;
+        (!is_deleted && key == layout::WRITTEN_SHARDS_KEY).then_some(Fault::Damage)
+    });
+    cluster.get_node(0).indexer.drain().await;
+    assert_eq!(cluster.list_keys(layout::WRITTEN_SHARDS_KEY).len(), 1);
+}

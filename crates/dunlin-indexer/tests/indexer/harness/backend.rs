@@ -30,6 +30,8 @@ pub enum Fault {
     Delay(Duration),
     /// A put takes effect, and is reported as throttled.
     ThrottleAfterEffect,
+    /// The store reports that its copy of the object is damaged.
+    Damage,
 }
 
 type FaultRule = Box<dyn FnMut(Method, &str) -> Option<Fault> + Send>;
@@ -109,6 +111,7 @@ impl FaultBackend {
                 self.environment.sleep(delay).await;
                 Ok(None)
             }
+            Some(Fault::Damage) => Err(BackendError::Damaged),
             Some(Fault::Lose) => Err(BackendError::OutcomeUnknown("injected fault".into())),
         }
     }
