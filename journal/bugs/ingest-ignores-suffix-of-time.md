@@ -7,4 +7,5 @@
 - **Cost.** Python's `08:00:00,500,INFO` cannot be told from a status column. It keeps its order, and needs `--time-format` for its milliseconds.
 - **Test.** `tests/reproductions/ingest_ignores_suffix_of_time.py`; `reads_the_time_of_each_format`, `notes_a_zone_that_was_not_applied`, `infers_years_and_applies_overrides`, `reads_12_hour_clocks_and_named_zones`.
 - **Variants,** from an independent model's test: `:123` as milliseconds hid the zone after it, and `p.m.` was ignored, as was an offset after a tab in a member's value. All three are now read (`reads_rare_spellings_after_the_seconds`).
+  A second test found that `P.M. Smith` then added 12 hours, so the previous line decides it, as for `PM:`.
   In a text line a tab still separates columns, and a three-digit number that follows the seconds after a colon adds under a second.

@@ -142,7 +142,7 @@ pub fn may_start_message(text: &str, range: std::ops::Range<usize>) -> bool {
         [b' ', b'+' | b'-', b'1', _] => precedes_word,
         // Directly after a time, four digits are the usual spelling of an offset.
         [b' ', b'+' | b'-', b'1', _, _, _] => precedes_word && range.start > 0,
-        word => matches!(word, b" AM" | b" PM" | b" am" | b" pm"),
+        word => matches!(word, b" AM" | b" PM" | b" am" | b" pm" | b" A.M." | b" P.M." | b" a.m." | b" p.m."),
     }
 }
 

@@ -584,6 +584,7 @@ async fn previous_line_decides_an_ambiguous_suffix() {
         ("started", "+10 LOG:  stopped", "01"),
         ("UTC started", "UTC +1000 rows", "11"),
         ("started", "PM: suspend entry", "11"),
+        ("started", "P.M. Smith logged in", "11"),
         ("AM: started", "PM: stopped", "23"),
         ("+00:00 started", "+10:00 stopped", "01"),
         ("UTC started", "+1000 stopped", "01"),
