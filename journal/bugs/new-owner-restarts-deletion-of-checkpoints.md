@@ -8,3 +8,4 @@
 - **Open.** A page, which holds names and ids but no line, can still take 11 minutes: `successor_continues_the_deletion_wait_of_pages`, an expected failure.
 - **Cost,** by design: two manifest entries for each replaced checkpoint, and a commit every 10 s while one waits, as for a bundle.
 - **Test.** `successor_continues_the_deletion_wait_of_checkpoints`, which replaces a script of 440 s. Without the fix, six objects outlive the bound.
+- **Cost, measured** by an independent model: after 2,000 small indexes were written, their shards kept committing for 6 minutes instead of 30 s, at 49 kB/s in all. `scale indexes` counts idle requests sooner, so it now includes those.
