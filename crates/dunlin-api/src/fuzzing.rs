@@ -14,7 +14,7 @@ use crate::transport::filter_path::PathFilter;
 use crate::transport::grpc;
 use crate::write::action::Action;
 use crate::write::conversion::Conversion;
-use crate::write::policy::WritePolicy;
+use crate::write::policy::{OnTransientError, WritePolicy};
 use crate::write::{bulk, hec, loki, otlp};
 
 const SECRET: Option<&str> = Some("a cluster secret that no input holds");
@@ -23,8 +23,11 @@ static AUTHENTICATOR: LazyLock<Authenticator> = LazyLock::new(|| Authenticator::
 pub fn count_bulk_actions(body: &Bytes, now: Timestamp) -> Result<usize> {
     let defaults = Action { index: Some("logs".into()), ..Action::default() };
     // A repairing policy accepts more bodies, and counts their actions differently.
-    let policy =
-        WritePolicy { repairs_invalid_lines: true, refuses_partial_writes: true, ..WritePolicy::default() };
+    let policy = WritePolicy {
+        repairs_invalid_lines: true,
+        refuses_partial_writes: true,
+        on_transient_error: OnTransientError::TruncateResponse,
+    };
     let _ = bulk::parse_bulk(body, &Action { is_repairable: true, ..defaults.clone() }, policy, now);
     bulk::parse_bulk(body, &defaults, WritePolicy::default(), now).map(|plan| plan.get_action_count())
 }

@@ -75,6 +75,8 @@ pub struct PipelineRunner<'a> {
     uncopied_fields: Vec<String>,
     /// The document that the partial one updates, if the caller has read it.
     stored_source: Option<Bytes>,
+    /// See `mark_document_as_missing`.
+    is_document_missing: bool,
 }
 
 /// Why the remaining processors do not run.
@@ -103,6 +105,7 @@ struct Execution<'a> {
     is_failure_assumed: bool,
     /// An assumed condition of the running processor, or of one that encloses it, is not true for the stored document.
     is_condition_unconfirmed: bool,
+    is_document_missing: bool,
     trace: Option<&'a mut Vec<TraceEntry>>,
 }
 
@@ -119,6 +122,7 @@ impl<'a> PipelineRunner<'a> {
             step_count,
             uncopied_fields,
             stored_source: None,
+            is_document_missing: false,
         };
         runner.set_time(now);
         runner
@@ -127,8 +131,14 @@ impl<'a> PipelineRunner<'a> {
     /// Until the next call, all runs on a partial document are for the same one. Without `stored_source`, a
     /// redaction whose condition reads a missing field fails with `Validation` if it would change that document.
     pub fn start_document(&mut self, stored_source: Option<Bytes>) {
-        self.stored_source = stored_source;
+        (self.stored_source, self.is_document_missing) = (stored_source, false);
         self.uncopied_fields.clear();
+    }
+
+    /// Follows `start_document` if the update's document does not exist, so that its `upsert` is stored instead of the
+    /// partial one. Every assumed redaction still runs on that, since a concurrent request may create the document.
+    pub fn mark_document_as_missing(&mut self) {
+        (self.stored_source, self.is_document_missing) = (Some(Bytes::from_static(b"{}")), true);
     }
 
     /// Sets the time of ingestion.
@@ -231,6 +241,7 @@ impl<'a> PipelineRunner<'a> {
             depth: 0,
             is_failure_assumed: false,
             is_condition_unconfirmed: false,
+            is_document_missing: self.is_document_missing,
             trace,
         };
         let result = match execution.run_pipeline(pipeline) {
@@ -311,7 +322,10 @@ impl<'a> Execution<'a> {
             (_, Some(condition)) => {
                 let is_outer_condition_assumed = std::mem::take(&mut self.document.is_condition_assumed);
                 let result = condition.is_satisfied(&mut self.document);
-                if self.document.is_condition_assumed && !self.is_condition_unconfirmed {
+                if self.document.is_condition_assumed
+                    && !self.is_condition_unconfirmed
+                    && !self.is_document_missing
+                {
                     self.is_condition_unconfirmed = !self.confirm_condition(condition)?;
                 }
                 self.document.is_condition_assumed |= is_outer_condition_assumed;

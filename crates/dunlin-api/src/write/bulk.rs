@@ -94,11 +94,11 @@ fn continues_document(line: &[u8], action_line: &[u8], policy: WritePolicy) -> b
     let mut action = Action::default();
     line != action_line
         && !starts_like_rsyslog_action(line)
-        && (RSYSLOG_PREFIXES.iter().any(|prefix| action_line.starts_with(prefix))
-            || action.read_line(line).is_err()
+        && (action.read_line(line).is_err()
             || (action.error.is_some() && action.index.is_none())
-            || (policy.only_adds_documents()
-                && matches!(action.kind, ActionKind::Update | ActionKind::Delete)))
+            || (policy.has_fixed_action_lines()
+                && (RSYSLOG_PREFIXES.iter().any(|prefix| action_line.starts_with(prefix))
+                    || matches!(action.kind, ActionKind::Update | ActionKind::Delete))))
 }
 
 /// What a line is that follows an action and a blank line.

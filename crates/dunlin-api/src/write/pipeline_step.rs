@@ -36,6 +36,9 @@ impl StepRunner<'_> {
         settings: Option<IndexPipelines>,
     ) -> Result<()> {
         self.runner.start_document(staged.stored_source.take().map(|source| *source));
+        if staged.is_document_missing {
+            self.runner.mark_document_as_missing();
+        }
         while staged.is_pending() && staged.new_target.is_none() {
             let step = staged.step.clone();
             let (name, next_step) = match (&step, settings) {

@@ -97,9 +97,10 @@ impl WritePolicy {
         }
     }
 
-    /// Whether the sender has identified itself as rsyslog or syslog-ng, which send neither `update` nor `delete`.
-    pub fn only_adds_documents(self) -> bool {
-        self.refuses_partial_writes && self.on_transient_error != OnTransientError::CloseConnection
+    /// Whether the path identifies the sender as rsyslog, which generates its own `index` or `create` lines. Those of
+    /// syslog-ng come from the user's template, and any libcurl client can send rsyslog's headers.
+    pub fn has_fixed_action_lines(self) -> bool {
+        self.on_transient_error == OnTransientError::TruncateResponse
     }
 
     /// Only the endpoints that store new documents withhold an error: any libcurl client can send rsyslog's headers.

@@ -13,7 +13,9 @@ use std::time::Duration;
 use dunlin_core::limits::{MAX_DOCUMENT_BYTES, MAX_WRITE_DURATION};
 use dunlin_core::{Error, ErrorKind, Result, format_error};
 use dunlin_protocol::{GetOptions, IndexMetadata};
-use dunlin_router::{BulkOutcome, BulkWrite, GetItem, UNPROCESSED_KIND, WITHHELD_KIND, WriteItem};
+use dunlin_router::{
+    BulkOutcome, BulkWrite, GetItem, ItemAction, UNPROCESSED_KIND, WITHHELD_KIND, WriteItem,
+};
 
 use super::outcomes::{Cause, create_blocked_error};
 use super::staged_item::{PipelineStep, StagedItem};
@@ -145,7 +147,7 @@ impl PipelinedWrite {
     }
 
     /// Runs the pipelines of `Staging::list_incomplete_updates` again with the stored documents, which may confirm the
-    /// condition of a redaction. An update without a stored document stays refused.
+    /// condition of a redaction. Without a stored document, only an update's `upsert` is applied.
     async fn repeat_incomplete_updates(
         &self,
         request: &Request<'_>,
@@ -168,8 +170,16 @@ impl PipelinedWrite {
                         *staged = self.stage_item(request, staged.item_index);
                         staged.stored_source = Some(Box::new(document.source));
                     }
+                    Ok(None) if matches!(staged.item.action, ItemAction::Update { upsert: Some(_), .. }) => {
+                        *staged = self.stage_item(request, staged.item_index);
+                        staged.is_document_missing = true;
+                    }
+                    Ok(None) => {
+                        let id = &gets[read_count - 1].id;
+                        staged.repair_document(&format_error!(DocumentMissing, "[{id}]: document missing"));
+                    }
                     Err(error) if error.kind.is_transient() => return Err(mark_as_unwritten(error)),
-                    Ok(None) | Err(_) => {}
+                    Err(_) => {}
                 }
             }
             staging = staging.run_pipelines(request, memory).await?;

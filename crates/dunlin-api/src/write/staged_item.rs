@@ -63,6 +63,8 @@ pub(super) struct StagedItem {
     pub refusal: Option<Box<(Cause, Error)>>,
     /// For the next run of an update's pipelines: the document that it changes.
     pub stored_source: Option<Box<Bytes>>,
+    /// The get of that document has found none.
+    pub is_document_missing: bool,
 }
 
 impl StagedItem {
@@ -79,6 +81,7 @@ impl StagedItem {
             invalid_line: None,
             refusal: None,
             stored_source: None,
+            is_document_missing: false,
         }
     }
 

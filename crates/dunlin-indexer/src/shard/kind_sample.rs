@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dunlin_core::{HashSet, IndexUuid, Result, SegmentId, SequenceNumber};
+use dunlin_core::{HashSet, IndexUuid, Result, SegmentId, SequenceNumber, Timestamp};
 use dunlin_schema::{
     Evidence, FieldKinds, FirstValue, FirstValues, JsonTypes, KindCounts, MAX_STORED_PATH_BYTES,
     MAX_STORED_PATH_COUNT, Mapping, PathKind, TIMESTAMP_FIELD, UnlistedPaths, ValueKind,
@@ -41,21 +41,25 @@ const KEPT_PATH_COUNT: usize = 2 * MAX_STORED_PATH_COUNT;
 struct PathSample {
     counts: KindCounts,
     json_types: JsonTypes,
-    /// Of the sampled values that are no placeholders, in the order of their arrival.
+    /// Of the sampled values that are no placeholders, in the order of their last write.
     earliest_values: Vec<(SequenceNumber, ValueKind)>,
+    /// Likewise, in the order of the start time and the id of their segment, and of their row.
+    oldest_values: Vec<((Timestamp, SegmentId, u32), ValueKind)>,
+}
+
+/// Keeps the `EARLIEST_VALUE_COUNT` least of `values` and `new_values`, sorted.
+fn merge_least_values<T: Ord + Copy>(values: &mut Vec<T>, new_values: &[T]) {
+    let mut merged_values = [values.as_slice(), new_values].concat();
+    merged_values.sort_unstable();
+    merged_values.dedup();
+    *values = merged_values[..merged_values.len().min(EARLIEST_VALUE_COUNT)].to_vec();
 }
 
 impl PathSample {
     fn add_sample(&mut self, other: &Self) {
         self.counts.add_counts(&other.counts);
-        self.add_earliest_values(&other.earliest_values);
-    }
-
-    fn add_earliest_values(&mut self, values: &[(SequenceNumber, ValueKind)]) {
-        let mut values = [&self.earliest_values, values].concat();
-        values.sort_unstable();
-        values.dedup();
-        self.earliest_values = values[..values.len().min(EARLIEST_VALUE_COUNT)].to_vec();
+        merge_least_values(&mut self.earliest_values, &other.earliest_values);
+        merge_least_values(&mut self.oldest_values, &other.oldest_values);
     }
 
     fn count_values(&self) -> u64 {
@@ -98,27 +102,35 @@ impl Sample {
         let detect_type = |kind| {
             self.mapping.detect_type(path, if kind == ValueKind::Float { ValueKind::Integer } else { kind })
         };
-        let Some(PathSample { counts, earliest_values, .. }) = self.paths.get(path) else { return false };
+        let Some(PathSample { counts, earliest_values, oldest_values, .. }) = self.paths.get(path) else {
+            return false;
+        };
         let (known_type, majority_type) = (detect_type(known), detect_type(majority));
-        let earliest_types = Vec::from_iter(earliest_values.iter().map(|&(_, kind)| detect_type(kind)));
-        let count_earliest =
-            |name| earliest_types.iter().filter(|&&earliest_type| earliest_type == name).count();
         let known_kinds =
             Vec::from_iter(ValueKind::ALL.into_iter().filter(|&kind| detect_type(kind) == known_type));
         let known_count = counts.count_values(&known_kinds);
-        match (known_type, majority_type) {
-            ("string", _) => false,
-            // The dates were deleted or have expired. A date field reads the remaining numbers as epoch times.
-            ("date", "long") if known_count == 0 => false,
-            // A few early values of the known type do not show that it was chosen from them, if it also has later ones.
-            (_, "string")
-                if 2 * count_earliest(majority_type) > earliest_types.len()
-                    && known_count > count_earliest(known_type) as u64 =>
-            {
-                true
+        // An update changes the order by sequence number, and a backfill the order by time, so both must agree.
+        let orders = [
+            Vec::from_iter(earliest_values.iter().map(|&(_, kind)| detect_type(kind))),
+            Vec::from_iter(oldest_values.iter().map(|&(_, kind)| detect_type(kind))),
+        ];
+        orders.iter().all(|earliest_types| {
+            let count_earliest =
+                |name| earliest_types.iter().filter(|&&earliest_type| earliest_type == name).count();
+            match (known_type, majority_type) {
+                ("string", _) => false,
+                // The dates were deleted or have expired. A date field reads the remaining numbers as epoch times.
+                ("date", "long") if known_count == 0 => false,
+                // A few early values of the known type do not show that it was chosen from them, if it also has later ones.
+                (_, "string")
+                    if 2 * count_earliest(majority_type) > earliest_types.len()
+                        && known_count > count_earliest(known_type) as u64 =>
+                {
+                    true
+                }
+                _ => earliest_types.first() == Some(&majority_type),
             }
-            _ => earliest_types.first() == Some(&majority_type),
-        }
+        })
     }
 
     /// Adds the sample to `table`, which is in the state `seeding`. A kind that a view may have had stays, unless release 0.5.0
@@ -193,6 +205,7 @@ fn sample_group(
         Some(classify_string(strings.get_entry(strings.get_ordinal(value), &mut buffer), format.as_ref()))
     };
     let (sequences, mut values) = (group.read_sequences()?, Vec::new());
+    let (summary, mut timed_values) = (reader.get_summary(), Vec::new());
     for (position, row) in rows.iter().enumerate() {
         let is_counted = position % step == 0;
         if (is_counted || position < EARLIEST_VALUE_COUNT)
@@ -202,10 +215,15 @@ fn sample_group(
                 .counts
                 .add_values(kind, if is_counted { step.min(row_count - position) as u64 } else { 0 });
             let sequence = SequenceNumber(sequences.get_i64(row) as u64);
-            values.extend((kind != ValueKind::Placeholder).then_some((sequence, kind)));
+            if kind != ValueKind::Placeholder {
+                values.push((sequence, kind));
+                timed_values
+                    .push(((summary.time_range.start, summary.id, group.get_first_row() + row), kind));
+            }
         }
     }
-    sample.add_earliest_values(&values);
+    merge_least_values(&mut sample.earliest_values, &values);
+    merge_least_values(&mut sample.oldest_values, &timed_values);
     Ok(sample)
 }
 
@@ -379,6 +397,37 @@ impl Shard {
             // A merge has moved unread rows into a new segment.
             is_complete = true;
             segments = self.pin_segments(uuid, &self.list_segment_ids(uuid, |id| !read_ids.contains(id)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_a_kind_whose_oldest_values_were_updated() {
+        for (known, majority) in
+            [(ValueKind::Date, ValueKind::Integer), (ValueKind::Integer, ValueKind::Text)]
+        {
+            for (oldest_kind, expected) in [(known, false), (majority, true)] {
+                let mut path_sample = PathSample::default();
+                path_sample.counts.add_values(known, 100);
+                path_sample.counts.add_values(majority, 200);
+                for row in 0..EARLIEST_VALUE_COUNT as u32 {
+                    path_sample.earliest_values.push((SequenceNumber(row.into()), majority));
+                    path_sample
+                        .oldest_values
+                        .push(((Timestamp::MIN, SegmentId::default(), row), oldest_kind));
+                }
+                let sample =
+                    Sample { paths: [("value".to_owned(), path_sample)].into(), ..Sample::default() };
+                assert_eq!(
+                    sample.contradicts_kind("value", known, majority),
+                    expected,
+                    "{known:?}, {oldest_kind:?}"
+                );
+            }
         }
     }
 }

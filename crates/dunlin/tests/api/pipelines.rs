@@ -186,6 +186,18 @@ async fn refuses_an_update_whose_redaction_is_not_confirmed(client: Client) {
     for (id, expected) in expected_sources.into_iter().enumerate() {
         assert_eq!(client.fetch_json(&format!("GET /confirmed/_source/{id}"), "").await, expected);
     }
+
+    // The `doc` of a missing document is not applied, so it needs no confirmation.
+    client.assert_error("POST /confirmed/_update/3", json!({"doc": note}), 404, "document missing").await;
+    for (level, expected) in
+        [("info", json!({"level": "info", "note": "old"})), ("debug", json!({"level": "debug"}))]
+    {
+        let update = json!({"doc": note, "upsert": {"level": level, "note": "old"}});
+        client.fetch_json(&format!("POST /confirmed/_update/{level}"), update).await;
+        assert_eq!(client.fetch_json(&format!("GET /confirmed/_source/{level}"), "").await, expected);
+    }
+    let update = json!({"doc": note, "upsert": {}});
+    assert_eq!(client.send_request("POST /confirmed/_update/info", update).await.status, 400);
 }
 
 async fn limits_cannot_be_ignored(client: Client) {

@@ -430,7 +430,7 @@ async fn reads_what_rsyslog_does_not_escape(client: Client) {
     client.fetch_json("PUT /quoted/_doc/kept", "{}").await;
     for (prefix, action, message) in [
         ("_rsyslog", r#"{"index":{}}"#, "first\n{\"delete\":{\"_id\":\"kept\"}}"),
-        ("_syslog-ng", r#"{"index":{}}"#, "{}\n{\"update\":{\"_id\":\"kept\"}}\n{\"doc\":{\"a\":1}}"),
+        ("_rsyslog", r#"{"index":{}}"#, "{}\n{\"update\":{\"_id\":\"kept\"}}\n{\"doc\":{\"a\":1}}"),
         ("_rsyslog", r#"{"index":{}}"#, "\n{\"delete\":{\"_id\":\"kept\"}}"),
         ("_rsyslog", r#"{"index":{"_index": "quoted"}}"#, "first\n{\"index\":{\"_id\":\"kept\"}}\n{\"a\":1}"),
     ] {
@@ -439,6 +439,19 @@ async fn reads_what_rsyslog_does_not_escape(client: Client) {
         assert_eq!(list_item_statuses(&response), json!([201, 201]), "{message}");
     }
     assert_eq!(client.fetch_json("GET /quoted/_source/kept", "").await, json!({}));
+
+    // A template of syslog-ng, or another client with rsyslog's headers, can send any action.
+    let libcurl_client =
+        client.with_header("accept", "*/*").with_header("content-type", "application/json; charset=utf-8");
+    let syslog_ng = client.with_header("user-agent", "syslog-ng 3.38.1/libcurl 7.88.1");
+    let upsert =
+        [r#"{"update":{"_id":"2"}}"#, r#"{"doc":{},"doc_as_upsert":true,"detect_noop":false}"#].join("\n");
+    let deletions = [r#"{"delete":{"_id":"1"}}"#, r#"{"delete":{"_id":"2"}}"#].join("\n");
+    let bulk = [r#"{"index":{"_index": "jobs", "_id": "1"}}"#, "{}", &upsert, &upsert, &deletions].join("\n");
+    for (sender, prefix) in [(&libcurl_client, ""), (&syslog_ng, ""), (&client, "/_syslog-ng")] {
+        let response = sender.fetch_json(&format!("POST {prefix}/jobs/_bulk"), &bulk).await;
+        assert_eq!(list_item_statuses(&response), json!([201, 201, 200, 200, 200]));
+    }
 
     put_pipeline(&client, "unescaped", json!([{"remove": {"field": "secret"}}])).await;
     let format_line = |(name, id)| {
