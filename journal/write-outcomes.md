@@ -34,6 +34,7 @@ Any `gsub` made a line that failed `grok` lose its text, and the migration guide
 - `json` is no such extraction: after its failure, a redaction of `body.token` would miss the token in the unparsed `body`.
 - A line whose only error is an unescaped string in its last member, as in the manual's templates without escaping, is escaped and then redacted. A quote before `,`, `:` or `}` prevents that,
   since a field that a pipeline removes could follow it. So does a missing end, at which a pattern would miss the cut secret.
+  So does a backslash before `b`, `f`, `n`, `r` or `t`: an independent test showed that reading `CORP\token=` as an escape hid the token from its redaction.
 - **No fix is possible** for any other line that is not JSON, under a redaction of one of its fields. Running the pattern on the raw text misses a match that is anchored or that spans an escape.
   Refusing the batch stops the sender for good. The same holds if the pipelines choose the index or overwrite `message` from a failed extraction.
   `failed_line_loses_text_under_redaction.py` is an expected failure.

@@ -163,8 +163,10 @@ fn escape_last_string(line: &[u8]) -> Option<Bytes> {
     while let Some(character) = characters.next() {
         match (character, characters.as_str()) {
             ('"', rest) if rest.trim_start().starts_with([',', ':', '}']) => return None,
+            // `\token` may be a tab and `oken`, or literal text. The wrong reading would hide it from a redaction.
+            ('\\', rest) if rest.starts_with(['b', 'f', 'n', 'r', 't']) => return None,
             ('\\', rest)
-                if rest.starts_with(['"', '\\', '/', 'b', 'f', 'n', 'r', 't'])
+                if rest.starts_with(['"', '\\', '/'])
                     || matches!(rest.as_bytes().get(..5), Some([b'u', digits @ ..]) if digits.iter().all(u8::is_ascii_hexdigit)) =>
             {
                 output.extend([character, characters.next()?])

@@ -234,6 +234,8 @@ fn failed_line_keeps_the_text_that_its_redactions_leave() {
         (json!([redact("message")]), r#"{"message":"got {"a":"b","c":"secret"}"}"#, ""),
         (json!([redact("message")]), r#"{"message":"a "secret"","host":"b"}"#, ""),
         (json!([redact("message")]), r#"{"message":"a "secre"#, ""),
+        (json!([redact("message")]), r#"{"message":"user "bob" CORP\token=secret"}"#, ""),
+        (json!([redact("message")]), r#"{"message":"C:\users\token=secret"}"#, ""),
         (json!([remove]), r#"{"message":"a", password:"secret"}"#, ""),
         (json!([remove]), r#"{"message":"a" "password" : "secret"}"#, ""),
         (json!([redact("text")]), "a secret", ""),
