@@ -93,7 +93,7 @@ impl Membership {
             () = expiry => {}
         }
         let cause = match last_error {
-            _ if is_attempt_running => "its owner did not answer in time".to_owned(),
+            _ if is_attempt_running => "its owner did not answer before the timeout".to_owned(),
             Some(error) => error.message,
             None => "it has no owner".to_owned(),
         };

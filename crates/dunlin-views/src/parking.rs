@@ -97,7 +97,7 @@ impl ShardChecker {
                     error
                 }
                 Some(result) => return result,
-                None => format_error!(Unavailable, "its owner did not answer in time"),
+                None => format_error!(Unavailable, "its owner did not answer before the timeout"),
             };
             let is_expired = environment.get_monotonic_time() >= deadline;
             // Neither a short timeout of one search nor a slow commit says anything about other views of the shard.
