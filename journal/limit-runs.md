@@ -50,7 +50,7 @@ A search waited 2,306 ms for its view, 979 ms for bytes and 880 ms for leaves, a
 - Searchers' reads have no limit that leaves the store's capacity to the log. These stores share their links among all prefixes, which one S3 bucket may not.
 - A store that is slow for every node made the leader move shards, and each move needed that store.
 
-[The second is addressed](bugs/saturated-stores-move-every-shard.md) by 19b7f4dc, which has not run at this size. [So is the first](read-congestion.md), on one machine.
+[The second is addressed](bugs/saturated-stores-move-every-shard.md) by 19b7f4dc, which has not run at this size. The first is open: [its fix](read-congestion.md) was undone.
 
 ## `tenth` and its zone's loss, on 5a49e29f
 

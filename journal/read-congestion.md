@@ -1,5 +1,7 @@
 # Congestion control for searchers' reads
 
+**This design was built in ae83dcce and undone.** The last section says why.
+
 ## Problem
 
 [Cold searchers saturated the stores](bugs/cold-searchers-starve-the-log.md) at the full size. A store with full links or CPUs sends no 503, so nothing limited the reads, and the log's responses waited in the same queues.
@@ -64,4 +66,21 @@ and 3,130 and 324 bulks. The first 15 s read 33 MB/s from the store before and *
 - The first windows are not shared. 20 searchers that start together queue 4 s on a link of 75 MB/s, and acknowledgements take seconds meanwhile.
 - The model of 1,355 searchers that all keep asking for more kept 8 to 13 s on the slowest of 72 links. With 15 MB/s for 24 searchers, the one machine still failed 6,447 bulks, against 7,802, and 5,998 searches, against 20,342. Both had the windows from 64 KB.
 - A store whose latencies straddle 450 ms delivers a quarter to a half of what it could. A read that waits 15 s for its window fails with 429.
-- Nothing has run on separate machines, and the windows by store only in virtual time.
+- The windows by store ran only in virtual time.
+
+## Why it was undone
+
+An independent model compared uncached searches on one searcher, behind a proxy that had no shared limit, and so no queue to drain. Both versions ran at once, on the same cores.
+
+| Slowest search, s | Pairs | Without | With |
+|---|--:|--:|--:|
+| A repeated scan at 8 MB/s per connection; other indexes' small searches | 3 | 3.1; 0.7 | 17; 14 |
+| The same at 25 MB/s, with 200 ms more latency | 2 | 2.7; 1.1 | 9.2; 5.3 |
+| Sent after a hang or an outage of 6 to 12 s had ended | 5 | 0.3 to 1.6 | 6 to 7 |
+| While 10 to 15% of reads stall | 2 | 1.4 to 3.3 | 8 |
+
+The wrong guess was that a late read means a queue. A large read on a slow connection is late at any window, and so is a stalled one, which only the deferred hedge would have ended.
+The last two rows have plausible fixes, and the first two have no small one. They take only plain use of a store like S3, whereas the old bug needs stores that share a link among prefixes, and by the model above the windows would not have ended it at the full size.
+[Half of `tenth`](limit-runs.md#half-of-tenth-with-congestion-control) ran with them, and still failed searches from empty caches.
+
+A next attempt should take its signal from what must be protected: the leader knows when many indexers' log uploads are late, and could give searchers a shared budget only then.

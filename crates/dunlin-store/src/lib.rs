@@ -16,7 +16,6 @@ mod metrics;
 mod origin;
 mod prefix_health;
 mod read_pacer;
-mod read_window;
 mod retry;
 mod retry_budget;
 mod s3;
@@ -37,7 +36,6 @@ pub use backend::{
 pub use budget::ReadPriority;
 pub use gated_backend::GatedBackend;
 pub use memory::{LatencyProfile, MemoryBackend};
-pub use read_window::CongestionControl;
 pub use s3::{ACCESS_KEY_ID, S3Backend, is_loopback_url};
 pub use stalled_uploads::UploadSample;
 pub use store::{CreateOutcome, ReadOptions, Store, SwapOutcome};

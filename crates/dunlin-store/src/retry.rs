@@ -15,15 +15,12 @@ use prometheus_client::metrics::counter::Counter;
 use crate::budget::ReadBudget;
 use crate::latency::LatencyTracker;
 use crate::layout::{DATA_PREFIX_COUNT, HEAD_COPIES_PREFIX, HEADS_PREFIX, parse_data_prefix};
-use crate::read_window::ReadWindow;
 use crate::retry_budget::RetryBudget;
 use crate::{BackendError, BackendResult, KeySelection, StoreBackend};
 
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(15);
 /// Applies to every attempt but the first, which may be transferring an object of unknown size.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
-/// Added to the time after which a connection seems lost, since a new one needs several round trips through a long queue.
-const CONGESTED_HEDGE_DELAY: Duration = Duration::from_secs(4);
 /// A timer that fires this late means that the node was paused, which does not count against the store.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
@@ -57,8 +54,6 @@ pub(crate) struct RetryPlan<'a> {
     /// The index in `--store` of the store that gets the request.
     pub(crate) store_index: usize,
     pub(crate) budget: Option<&'a ReadBudget>,
-    /// While one of them is congested, only a connection that seems lost is hedged.
-    pub(crate) windows: [Option<&'a ReadWindow>; 2],
     /// `None` for the log, the coordinator's record and reads of heads.
     retry_budget: Option<&'a RetryBudget>,
     /// Whether only hedges are charged to `retry_budget`.
@@ -112,7 +107,6 @@ impl Retrier {
             latency,
             store_index: self.backend.locate_endpoints(KeySelection::Key(key))[0],
             budget: None,
-            windows: [None; 2],
             retry_budget,
             has_exempt_retries: false,
             byte_count,
@@ -159,7 +153,6 @@ impl Retrier {
             }
         };
         let is_throttled = |now| plan.budget.is_some_and(|budget| budget.is_throttled(now));
-        let is_congested = || plan.windows.into_iter().flatten().any(ReadWindow::is_congested);
         let charge_repeat = |may_use_floor, now| {
             plan.retry_budget.is_none_or(|budget| budget.charge_repeat(plan.byte_count, may_use_floor, now))
         };
@@ -178,7 +171,7 @@ impl Retrier {
         let mut attempts = FuturesUnordered::new();
         let now = environment.get_monotonic_time();
         attempts.push(start_attempt(now, plan.deadline));
-        if plan.is_duplicated && !is_throttled(now) && !is_congested() {
+        if plan.is_duplicated && !is_throttled(now) {
             attempts.push(start_attempt(now, now + attempt_timeout));
             // Two stalls at once are rare. If both copies are slow, the likelier cause would slow a third too.
             if !plan.is_scan_read {
@@ -255,7 +248,6 @@ impl Retrier {
                     } else {
                         attempts.len() < MAX_CONCURRENT_ATTEMPTS
                             && !is_throttled(now)
-                            && (now >= lost_connection_time + CONGESTED_HEDGE_DELAY || !is_congested())
                             && !(plan.is_data_upload && self.is_upload_congested.load(Ordering::Relaxed))
                             && charge_repeat(now >= lost_connection_time, now)
                     };

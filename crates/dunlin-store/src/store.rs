@@ -17,13 +17,12 @@ use crate::backend::*;
 use crate::budget::{ReadBudgets, ReadPriority};
 use crate::latency::LatencyTracker;
 use crate::layout::{
-    CLAIMS_PREFIX, DATA_PREFIX_COUNT, FIRST_SPLIT_NUMBER, HEADS_PREFIX, LOG_PREFIX_COUNT, PART_BYTES,
-    ParsedKey, format_part_key, parse_data_prefix, parse_key,
+    CLAIMS_PREFIX, FIRST_SPLIT_NUMBER, HEADS_PREFIX, PART_BYTES, ParsedKey, format_part_key,
+    parse_data_prefix, parse_key,
 };
 use crate::metrics::{MeteredBackend, count_bytes};
 use crate::prefix_health::PrefixHealth;
 use crate::read_pacer::ReadPacer;
-use crate::read_window::{CongestionControl, ReadWindow, run_read};
 use crate::retry::Retrier;
 use crate::stalled_uploads::StalledUploads;
 
@@ -37,8 +36,6 @@ pub struct ReadOptions {
     /// off by default because it doubles the requests; turn it on for a small read that a user waits for.
     /// `journal/store-hedging.md` has the gain.
     pub is_duplicated: bool,
-    /// Applies only to a range of a data object.
-    pub congestion_control: CongestionControl,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,9 +67,6 @@ struct Inner {
     has_upload_failed: AtomicBool,
     budgets: ReadBudgets,
     pacer: ReadPacer,
-    prefix_windows: [ReadWindow; DATA_PREFIX_COUNT as usize],
-    /// By index in `--store`. Empty unless there are so many stores that each data prefix is spread over all.
-    store_windows: Vec<ReadWindow>,
     read_latency: LatencyTracker,
     write_latency: LatencyTracker,
     /// Listings and batch deletes, whose latency depends on the number of keys.
@@ -101,14 +95,8 @@ impl Store {
     /// Registers metrics in `environment`, so create one store per node and clone it.
     pub fn new(environment: Environment, backend: Arc<dyn StoreBackend>) -> Self {
         let backend = Arc::new(MeteredBackend::new(&environment, backend));
-        let create_window = || ReadWindow::new(environment.clone());
-        let store_count = backend.list_endpoints().len();
-        let store_window_count =
-            if store_count as u64 > LOG_PREFIX_COUNT + DATA_PREFIX_COUNT { store_count } else { 0 };
         Self(Arc::new(Inner {
             health: PrefixHealth::new(environment.clone(), backend.clone()),
-            prefix_windows: std::array::from_fn(|_| create_window()),
-            store_windows: std::iter::repeat_with(create_window).take(store_window_count).collect(),
             retrier: Retrier::new(environment, backend.clone()),
             metered_backend: backend.clone(),
             backend,
@@ -165,7 +153,7 @@ impl Store {
 
     /// Makes new data objects avoid the store at `index`, as after a failed upload to each of its data prefixes.
     pub fn avoid_store(&self, index: usize) {
-        for prefix_index in 0..DATA_PREFIX_COUNT {
+        for prefix_index in 0..crate::layout::DATA_PREFIX_COUNT {
             let prefix = format!("data-{prefix_index}/");
             if self.get_backend().locate_endpoints(crate::KeySelection::Prefix(&prefix))[..] == [index] {
                 self.0.health.record_failed_upload(&prefix);
@@ -245,21 +233,12 @@ impl Store {
         let budget = budgets.get_budget(key);
         budget.is_throttled(retrier.environment.get_monotonic_time())
             || budget.has_waiters()
-            || self.find_windows(key).into_iter().flatten().any(ReadWindow::has_waiters)
             || self.are_reads_paced()
     }
 
     /// Whether data reads are queued because the store allows this node only a few dozen a second.
     pub fn are_reads_paced(&self) -> bool {
         self.0.pacer.has_waiters()
-    }
-
-    /// The windows of the store and of the data prefix of `key`.
-    fn find_windows(&self, key: &str) -> [Option<&ReadWindow>; 2] {
-        let Inner { backend, store_windows, prefix_windows, .. } = &*self.0;
-        let store_window = (!store_windows.is_empty())
-            .then(|| &store_windows[backend.locate_endpoints(KeySelection::Key(key))[0]]);
-        [store_window, parse_data_prefix(key).map(|index| &prefix_windows[index])]
     }
 
     async fn read_object(
@@ -279,24 +258,14 @@ impl Store {
         if range.is_none() && prefix_index.is_some() {
             plan.deadline = environment.get_monotonic_time() + WHOLE_DATA_OBJECT_TIMEOUT;
         }
-        let windows = match options.congestion_control {
-            CongestionControl::Never => [None; 2],
-            _ => self.find_windows(key),
-        };
         let acquire_permit = async {
-            let mut window_permits = Vec::new();
-            for window in windows.into_iter().flatten() {
-                let permit =
-                    window.acquire_permit(plan.byte_count, options.priority, options.congestion_control);
-                window_permits.push(permit.await?);
-            }
             if prefix_index.is_some() {
                 pacer.wait_before_read(environment, options.priority).await?;
             }
-            Some((window_permits, budget.acquire_permit(options.priority).await?))
+            budget.acquire_permit(options.priority).await
         };
         let permit = environment.run_until(plan.deadline, acquire_permit).await;
-        let Some((window_permits, _permit)) = permit.flatten() else {
+        let Some(_permit) = permit.flatten() else {
             return Err(format_error!(
                 Overloaded,
                 "cannot read [{key}]: too many reads are queued for its prefix"
@@ -315,8 +284,7 @@ impl Store {
             }
             result
         };
-        plan.windows = windows;
-        let result = run_read(window_permits, &budget, retrier.run_request(&plan, send_read)).await;
+        let result = retrier.run_request(&plan, send_read).await;
         result.map_err(|error| convert_read_error(error, key))
     }
 

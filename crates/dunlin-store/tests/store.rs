@@ -270,7 +270,7 @@ async fn queued_reads_are_served_by_priority_and_bounded() {
     let completions = Mutex::new(Vec::new());
     let priorities = std::iter::repeat_n(ReadPriority::Low, 5000).chain([ReadPriority::High]);
     let results = join_all(priorities.map(async |priority| {
-        store.get_object_with_options("a/k", ReadOptions { priority, ..Default::default() }).await?;
+        store.get_object_with_options("a/k", ReadOptions { priority, is_duplicated: false }).await?;
         completions.lock().push(priority);
         Ok::<_, dunlin_core::Error>(())
     }))
@@ -378,7 +378,7 @@ async fn read_of_old_data_outlasts_two_stalls_with_one_hedge_delay() {
         let (store, _) = create_store([Fault::Hang, Fault::Hang]);
         let environment = Environment::create_seeded(1);
         let start_time = environment.get_monotonic_time();
-        let options = ReadOptions { priority: ReadPriority::Normal, is_duplicated, ..Default::default() };
+        let options = ReadOptions { priority: ReadPriority::Normal, is_duplicated };
         store.get_object_with_options("data-0/1", options).await.unwrap();
         assert_eq!((environment.get_monotonic_time() - start_time).as_millis() / 100, 3);
     }
@@ -400,7 +400,7 @@ async fn late_reads_of_a_scan_leave_hedges_for_the_stalled_ones() {
             // One prefix exceeds its concurrency, so some reads start after the fastest responses.
             let keys: Vec<_> = (0..500).map(|number| format!("data-{}/{number}", number % 5 % 4)).collect();
             let (start_time, options) =
-                (environment.get_monotonic_time(), ReadOptions { priority, ..Default::default() });
+                (environment.get_monotonic_time(), ReadOptions { priority, is_duplicated: false });
             join_all(keys.iter().map(|key| store.get_object_with_options(key, options))).await;
             latencies.push((environment.get_monotonic_time() - start_time).as_millis());
         }

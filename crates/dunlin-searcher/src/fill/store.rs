@@ -7,7 +7,7 @@ use dunlin_core::{ErrorKind, format_error};
 use dunlin_protocol::{ObjectId, SegmentLocation};
 use dunlin_scheduler::Phase;
 use dunlin_store::layout::format_data_key;
-use dunlin_store::{CongestionControl, ReadOptions, ReadPriority};
+use dunlin_store::{ReadOptions, ReadPriority};
 use futures::future::join_all;
 
 use super::sources::FailedLoads;
@@ -164,12 +164,7 @@ impl ChunkLoader {
         self.metrics.recent_store_reads.inc_by(is_urgent.into());
         // No search waits for a read of a lower priority.
         let _claim = is_urgent.then(|| self.claims.claim_chunks(chunks.iter().map(|chunk| chunk.load)));
-        let congestion_control = if first.source.is_recent {
-            CongestionControl::Always
-        } else {
-            CongestionControl::AfterCongestion
-        };
-        let options = ReadOptions { priority, is_duplicated, congestion_control };
+        let options = ReadOptions { priority, is_duplicated };
         let range =
             self.store.get_data_range(&key, object.number, start..end, options).await.map_err(|error| {
                 match error.kind {
