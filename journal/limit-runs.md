@@ -80,4 +80,28 @@ After the zone's loss, 7,830 searches failed in 50 s. Bulks failed from 35 s aft
 ## Half of `tenth`, with congestion control
 
 **Question, written before the run.** Do [the windows on store reads](read-congestion.md) help or harm a cold start and a scale-out on separate machines, where a searcher's own link and CPU also make reads late?
-And where does the time go in the released design? The remaining budget allows half of `tenth`, with the same load per node.
+And where does the time go in that design? The remaining budget allows half of `tenth`, with the same load per node.
+
+One run of ae83dcce, with 3 indexers, 10 to 75 searchers, 396 M lines and 1,500 searches a second on the plateau. The windows were undone afterwards, for other reasons.
+The run does not count: the searchers' machines were released before the audit, by mistake. Of 47,355 checked answers none was wrong.
+
+| | Target | `tenth`, 5a49e29f | Half of it, ae83dcce |
+|---|--:|--:|--:|
+| p99; p50, ms. The links' p99.9 was about 90 and 70. | 100; 20 | 511; 22.5 | 445; 16.2 |
+| Failed searches; of those, from empty caches | 0 | 0.46%; 0.40% | 0.40%; 0.26% |
+| Failed bulks; acknowledgement p99, ms | 0; 400 | 0; 1,497 | 0; 1,809 |
+
+| Phase | Seconds | p99 of its windows, ms | Failed, of all kinds | Fills, MB/s | A search's mean wait, ms: leaves; bytes; views; a core | Searchers' machines idle |
+|---|---|---|--:|--:|---|--:|
+| Empty caches | 0 to 60 | failed | 1,057 | 487 | 514; 290; 72; 18 | 46% |
+| Scale-out | 60 to 120 | failed, falling to 761 | 366 | 907 | 78; 19; 19; 4 | 74% |
+| The rest of the ramp | 120 to 180 | 268 to 784 | 197 | 317 | 19; 2; 7; 1 | 76% |
+| Plateau | 210 to 265 | 108 to 537 | 0 | 116 | 9; 4; 10; 1 | 75% |
+| The hot services change | 265 to 300 | 106 to 276 | 0 | 221 | 8; 1; 4; 1 | 75% |
+| Late plateau | 300 to 355 | 81 to 144 | 0 | 90 | 6; 1; 2; 0 | 75% |
+| Scale-in | 355 to 415 | 118, rising to 2,185 | 2 | 504 | 25; 20; 17; 2 | 57% of the first ten |
+
+Half, 90% and the last of the first searchers coordinated their last narrow search of over 1 s after 80, 155 and 155 s. The tail was one searcher, whose machine was about 90% busy until second 180, against a median of 20 to 50%.
+Wide searches need every searcher, and 352 of 2,085 failed. On the plateau, hosts took 23% of the indexers' CPU; 12 shards moved without a fault, and acknowledgements and views were slow meanwhile.
+
+So the windows did not end the failures from empty caches, and one run at another size cannot show a smaller gain.
