@@ -91,7 +91,7 @@ The run does not count: the searchers' machines were released before the audit, 
 | Failed searches; of those, from empty caches | 0 | 0.46%; 0.40% | 0.40%; 0.26% |
 | Failed bulks; acknowledgement p99, ms | 0; 400 | 0; 1,497 | 0; 1,809 |
 
-| Phase | Seconds | p99 of its windows, ms | Failed, of all kinds | Fills, MB/s | A search's mean wait, ms: leaves; bytes; views; a core | Searchers' machines idle |
+| Phase | Seconds | p99 of its windows, ms | Failed in those windows | Fills, MB/s | A search's mean wait, ms: leaves; bytes; views; a core | Searchers' machines idle |
 |---|---|---|--:|--:|---|--:|
 | Empty caches | 0 to 60 | failed | 1,057 | 487 | 514; 290; 72; 18 | 46% |
 | Scale-out | 60 to 120 | failed, falling to 761 | 366 | 907 | 78; 19; 19; 4 | 74% |
