@@ -468,16 +468,15 @@ impl RecordReader {
         }
     }
 
-    /// Leading columns `Date` and `Time` date the row, unless another column can be the same time with its zone.
+    /// First columns `Date`, with a year, and `Time` date the row, unless another column can be the same time with its zone.
     fn find_row_time(&mut self, cells: &[(String, &str)]) -> Option<Timestamp> {
         let cell_time = self.find_cell_time(cells);
-        let mut time_cells = cells.iter().filter(|(name, _)| is_time_column(name));
-        let (Some((date_name, date)), Some((time_name, time)), Some(_)) =
-            (time_cells.next(), time_cells.next(), time_cells.next())
-        else {
-            return cell_time;
-        };
-        if !date_name.eq_ignore_ascii_case("date") || !time_name.eq_ignore_ascii_case("time") {
+        let [(date_name, date), (time_name, time), other_cells @ ..] = cells else { return cell_time };
+        let has_year =
+            date.split(|character: char| !character.is_ascii_digit()).any(|digits| digits.len() == 4);
+        if !(has_year && date_name.eq_ignore_ascii_case("date") && time_name.eq_ignore_ascii_case("time"))
+            || !other_cells.iter().any(|(name, _)| is_time_column(name))
+        {
             return cell_time;
         }
         let text = format!("{} {}", decode_value(date).trim(), decode_value(time).trim());

@@ -550,6 +550,8 @@ async fn csv_duration_is_no_time() {
         "id,created_at,deleted_at\n1,1767323040,2026-01-05 00:00:00\n2,1767323045,",
         "Date,Time,user,password_set_at\n2026-01-02,03:04:05,ann,2024-01-01T00:00:00Z",
         "date,time,devname,eventtime\n2026-01-01,19:04:05,fw1,1767323045000000000",
+        "id,date,time,created_at\n1,2026-05-01,12:00:00,2026-01-02 03:04:05",
+        "date,time,created_at\nMay 1,12:00:00,2026-01-02 03:04:05",
         "id,due_date,due_time,created_at\n1,2026-05-01,12:00:00,2026-01-02 03:04:05",
         "date,elapsed_time,created_at\n2026-01-02,00:00:07,2026-01-02 03:04:05",
     ] {
