@@ -12,5 +12,6 @@
 - **Cost.** A sampled row group's sequence numbers are read too.
 - **No complete fix is possible.** 0.5.0 did not record which rows its sample saw. A right `long` of three numbers that words and numbers followed has the same rows as a wrong one.
   It becomes `text`, which hides no value. A wrong `long` stays if most of the 16 earliest values are numbers.
+- **Open,** found by a later independent test: an overwrite changes both orders, so a right type is still replaced (`upgrade_retypes_field_after_overwrites.py`). Never replacing a `date` would keep the wrong dates that the repair exists for.
 - **Test.** `test_upgrade_replaces_only_the_types_that_hide_earlier_values`, on a bucket that 0.4.0 and 0.5.0 wrote. Four of its five indexes had the wrong type before.
   `keeps_a_kind_whose_oldest_values_were_updated` covers the updates. The rule for words needs both orders too, since updated numbers are no longer among the 16 earliest values.

@@ -34,3 +34,5 @@ Found by an independent model's test of clients. No fix was tried.
 |---|---|---|
 | `doc_as_upsert_skips_conditional_redaction` | `doc` is processed as a new document, in which the condition's field is null. | A get for each such update whose condition reads a missing field. Some updates that 0.5.0 accepts would get 400. |
 | `repeated_key_skips_conditional_redaction` | The values of a repeated key are an array, which equals no string. | Another meaning of conditions on such lines, which also decide `drop`. |
+- **Open regression,** found by a later independent test: syslog-ng ignores the 400 of a second update of an id in one bulk, and lost 500 of 500 (`syslog_ng_loses_second_update_of_batch.py`).
+  The fix stays, since the old bug stored secrets and lost values with a 200. Not tried: holding such an update, and all later items of its id, until the earlier ones are written. A 429 would stop syslog-ng for good.
