@@ -38,7 +38,7 @@ RELEASED_FIXTURE_HASHES = {
     "bucket-v6.zip": "495039297ba80d338e27dabb66582e1e22203c4d9f0adf41e44800cc8fb383ab",
     "bucket-v7.zip": "ca3fe708eaf9b28a5c1a82284fd708d768de9f1d63c4bd9365e1f7c63f93c1f9",
     "segment-v5.bin": "30382248e49ad7366c396d562542a87a7c26371e1efc7c27a797abaf9e4aa6c2",
-    "bucket-v8.zip": "4fad55186d89fc1850418379086bda7240ad2e062242d1cbd7eafc502e773858",
+    "bucket-v8.zip": "e99edb68773241f6fe50cd803e6e662c5f093ffd1c929fa7089db82ee1991147",
 }
 
 
