@@ -33,12 +33,16 @@ def count_finished_jobs(is_control: bool) -> tuple[Any, Any]:
         require_success(port, "PUT", "/jobs", {"settings": {"final_pipeline": "redact"}})
         ids = [f"{number:03}" for number in range(500)]
         index_documents(port, "jobs", {id: {"service": "auth", "message": "queued"} for id in ids})
-        (directory / "app.log").write_text("".join(f"{id} started token=a\n{id} finished token=b\n" for id in ids))
+        (directory / "app.log").write_text(
+            "".join(f"{id} started token=a\n{id} finished token=b\n" for id in ids)
+        )
         with run_syslog_ng(directory, CONFIG.replace("DIRECTORY", str(directory)).replace("PORT", str(port))):
             time.sleep(10)
         print((directory / "syslog-ng.log").read_text()[-300:])
         require_success(port, "POST", "/jobs/_refresh")
-        return [0, 500], [count_documents(port, "jobs", {"match": {"message": word}}) for word in ("started", "finished")]
+        return [0, 500], [
+            count_documents(port, "jobs", {"match": {"message": word}}) for word in ("started", "finished")
+        ]
 
 
 run_script(count_finished_jobs)

@@ -17,12 +17,18 @@ from script_support import run_script
 
 # The value of 0.4.0's 100 documents, the value of 0.5.0's 200 documents, and a bound.
 VALUES = {"dates": ("2026-01-02T03:04:05Z", 1_767_323_045_000, '"2026-01-01"'), "numbers": (5, "none", "1")}
-CASES = {f"{name}-{mode}": (mode, *values) for name, values in VALUES.items() for mode in ["untimed-update", "untimed-index", "timed-index", "equal-update"]}
+CASES = {
+    f"{name}-{mode}": (mode, *values)
+    for name, values in VALUES.items()
+    for mode in ["untimed-update", "untimed-index", "timed-index", "equal-update"]
+}
 
 
 def fetch_readings(client: SearchClient, name: str) -> Any:
     fields = client.require_success("GET", f"/{name}/_field_caps?fields=value")["fields"]
-    response = client.send_request("POST", "/_query", {"query": f"FROM {name} | WHERE value > {CASES[name][3]} | STATS COUNT(*)"})
+    response = client.send_request(
+        "POST", "/_query", {"query": f"FROM {name} | WHERE value > {CASES[name][3]} | STATS COUNT(*)"}
+    )
     return list(fields["value"]), response.body.get("values", response.status)
 
 
@@ -30,7 +36,11 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
     start_time = int(time.time() - 600) * 1_000
 
     def create_document(mode: str, value: Any, offset: int) -> Any:
-        return {"value": value} | ({} if mode.startswith("untimed") else {"@timestamp": start_time + (0 if mode.startswith("equal") else offset)})
+        return {"value": value} | (
+            {}
+            if mode.startswith("untimed")
+            else {"@timestamp": start_time + (0 if mode.startswith("equal") else offset)}
+        )
 
     with ManualCluster() as cluster:
         url = Bucket(cluster.store.port, "cluster").url
@@ -46,8 +56,14 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
             if not is_control and mode.endswith("index"):
                 client.write_documents(name, [create_document(mode, first_value, 2_000)] * 100)
             elif not is_control:
-                lines = [line for id in range(100) for line in ({"update": {"_id": str(id)}}, {"doc": {"state": "closed"}})]
-                assert not client.require_success("POST", f"/{name}/_bulk?refresh=true", encode_bulk(lines))["errors"]
+                lines = [
+                    line
+                    for id in range(100)
+                    for line in ({"update": {"_id": str(id)}}, {"doc": {"state": "closed"}})
+                ]
+                assert not client.require_success("POST", f"/{name}/_bulk?refresh=true", encode_bulk(lines))[
+                    "errors"
+                ]
         expected = {name: fetch_readings(client, name) for name in CASES}
         stop_gracefully(nodes)
         client = SearchClient(cluster.start_cluster(url)[1].port)
