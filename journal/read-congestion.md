@@ -84,3 +84,5 @@ The last two rows have plausible fixes, and the first two have no small one. The
 [Half of `tenth`](limit-runs.md#half-of-tenth-with-congestion-control) ran with them, and still failed searches from empty caches.
 
 A next attempt should take its signal from what must be protected: the leader knows when many indexers' log uploads are late, and could give searchers a shared budget only then.
+
+With the windows (ddebaaa9), `local` at a quarter of its length had a p99 of 224, 191 and 195 ms, against 361, 166 and 112 for 0.5.0 in alternating runs. Wide traces had 3,629, 4,385 and 4,049 ms against 5,623, 1,704 and 1,215. No answer was wrong.

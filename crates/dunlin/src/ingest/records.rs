@@ -474,9 +474,8 @@ impl RecordReader {
         let [(date_name, date), (time_name, time), other_cells @ ..] = cells else { return cell_time };
         let has_year =
             date.split(|character: char| !character.is_ascii_digit()).any(|digits| digits.len() == 4);
-        if !(has_year && date_name.eq_ignore_ascii_case("date") && time_name.eq_ignore_ascii_case("time"))
-            || !other_cells.iter().any(|(name, _)| is_time_column(name))
-        {
+        let is_pair = date_name.eq_ignore_ascii_case("date") && time_name.eq_ignore_ascii_case("time");
+        if !(is_pair && has_year && other_cells.iter().any(|(name, _)| is_time_column(name))) {
             return cell_time;
         }
         let text = format!("{} {}", decode_value(date).trim(), decode_value(time).trim());
