@@ -9,6 +9,7 @@ the stream at once, which ends the owner's move to a new stream. The takeover th
 
 # Expected failure: depends on timing
 
+import itertools
 import os
 import signal
 import threading
@@ -71,7 +72,7 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
                     *(line[11:220].strip() + "\n" for line in log_file if any(m in line for m in markers)),
                     end="",
                 )
-        longest_gap = max(later - earlier for earlier, later in zip(times, times[1:]))
+        longest_gap = max(later - earlier for earlier, later in itertools.pairwise(times))
         print(f"the longest time without an acknowledged write was {longest_gap:.1f} s")
         return {"is_served": True}, {"is_served": longest_gap < MAX_GAP_SECONDS}
 
