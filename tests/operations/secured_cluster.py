@@ -95,6 +95,11 @@ class Node:
         path = "/_admin/stats" if self.role == "blob" else "/_ready"
         return Client(self.address).send_request(f"GET {path}").status == 200
 
+    def pause_process(self) -> None:
+        """Returns once every thread has stopped. Until one thread receives SIGSTOP, the others still answer requests."""
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitpid(self.process.pid, os.WUNTRACED)
+
     def read_metric(self, name: str) -> float:
         """The sum over all labels."""
         text = Client(self.address).send_request("GET /metrics").body.decode()

@@ -55,6 +55,11 @@ def stop_cluster(cluster: Cluster, nodes: list[Node]) -> None:
     assert set(cluster.stop_nodes(nodes[1:]) + cluster.stop_nodes(nodes[:1])) == {0}
 
 
+def pause_nodes(nodes: list[Node]) -> None:
+    for node in nodes:
+        node.pause_process()
+
+
 def send_signal(nodes: list[Node], signal_number: int) -> None:
     for node in nodes:
         node.process.send_signal(signal_number)
@@ -190,7 +195,7 @@ def test_every_node_left_running_through_the_move_of_one_store_exits(cluster: Cl
     old_nodes = cluster.start_nodes(*ROLES)
     write_document(cluster, old_nodes[1], "logs-a", "first")
     assert list_keys(cluster, "record/meta/coordinator")
-    send_signal(old_nodes, signal.SIGSTOP)
+    pause_nodes(old_nodes)
     assert cluster.run_command("retire").returncode == 0
     copy_objects(cluster, "old", "new")
     select_prefix(cluster, "new", "record")
@@ -273,7 +278,7 @@ def test_second_cluster_cannot_share_a_store(cluster: Cluster) -> None:
 def test_copy_of_a_running_cluster_is_another_cluster(cluster: Cluster) -> None:
     source_nodes = start_cluster_with_backup(cluster)
     # The pause makes the copy consistent. The coordinator that its leader record names keeps running.
-    send_signal(source_nodes[1:2], signal.SIGSTOP)
+    pause_nodes(source_nodes[1:2])
     copy_objects(cluster, "live", "copy")
     send_signal(source_nodes[1:2], signal.SIGCONT)
     select_prefix(cluster, "copy")
@@ -289,7 +294,7 @@ def test_copy_of_a_running_cluster_is_another_cluster(cluster: Cluster) -> None:
 
 def test_nodes_restart_after_a_restore_during_a_pause(cluster: Cluster) -> None:
     nodes = start_cluster_with_backup(cluster)
-    send_signal(nodes, signal.SIGSTOP)
+    pause_nodes(nodes)
     delete_objects(cluster, "live/")
     copy_objects(cluster, "backup", "live")
     time.sleep(1)

@@ -1,7 +1,8 @@
 """One tenant sends many large requests at once, to a searcher and to an indexer, and leaves half of the responses unread.
 
 No node may pass its memory limit, the excess must be refused, and another tenant must have no failed request. The searcher
-has the budgets of a limit of 2,048 MB, and a small cache in place of a full one.
+has the budgets of a limit of 2,048 MB, and a small cache in place of a full one. Run it alone: the nodes are pinned to the first
+and the last core, and answer 503 if other processes leave them only a tenth of it.
 """
 
 import asyncio

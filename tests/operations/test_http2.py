@@ -93,8 +93,7 @@ def test_call_that_was_cancelled_before_it_was_read_writes_nothing(tmp_path: Pat
         )
         with open_channel(cluster, node) as channel:
             assert start_call(channel).code().name == "OK"
-            node.process.send_signal(signal.SIGSTOP)
-            os.waitpid(node.process.pid, os.WUNTRACED)
+            node.pause_process()
             call = channel.unary_unary(EXPORT_METHOD, bytes, bytes).future(EXPORT_BODY, timeout=0.2)
             assert call.code().name == "DEADLINE_EXCEEDED"
             time.sleep(0.5)

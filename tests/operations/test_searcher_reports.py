@@ -19,7 +19,7 @@ def test_slow_search_is_logged_with_its_phases(tmp_path: Path) -> None:
         _, indexer, searcher = cluster.start_nodes("coordinator", "indexer", "searcher")
         client = cluster.create_client(searcher)
         client.fetch_json("POST /slow/_doc?refresh", {})
-        indexer.process.send_signal(signal.SIGSTOP)
+        indexer.pause_process()
 
         def resume_once_the_search_waits() -> None:
             wait_until(lambda: searcher.read_metric("dunlin_searches_total"), "the search has started")

@@ -24,7 +24,8 @@ def start_seaweedfs(cluster: Cluster) -> None:
     identity = {"credentials": [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}], "actions": ["Admin"]}
     (cluster.directory / "s3.json").write_text(json.dumps({"identities": [{"name": "test", **identity}]}))
     # SeaweedFS names Unix sockets in /tmp after its ports, so servers on different addresses must not share one.
-    port = random.randrange(10_000, 20_000, 4)
+    # Each service also listens 10,000 above its port, which must be above the nodes' ports.
+    port = random.randrange(12_000, 20_000, 4)
 
     def create_command(_: str, directory: Path) -> list[str]:
         directory.mkdir()

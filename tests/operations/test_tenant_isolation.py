@@ -117,7 +117,7 @@ def test_node_that_is_cut_off_from_the_catalog_refuses_a_key(tmp_path: Path) -> 
         key = cluster.create_key(searcher, "acme-*")
         client = cluster.create_client(searcher, key)
         client.fetch_json("GET /")
-        indexer.process.send_signal(signal.SIGSTOP)
+        indexer.pause_process()
         time.sleep(5)
         response = client.send_request("GET /")
         assert (response.status, "cannot check API keys" in json.loads(response.body)["error"]["reason"]) == (
