@@ -141,6 +141,16 @@ impl<'a> PipelineRunner<'a> {
         (self.stored_source, self.is_document_missing) = (Some(Bytes::from_static(b"{}")), true);
     }
 
+    /// The source that an update with `partial` as its `doc` makes of `stored`.
+    pub fn merge_update(&mut self, stored: &[u8], partial: &[u8]) -> Result<Bytes> {
+        self.arena.reset();
+        self.step_count += stored.len() + partial.len();
+        let (parse_source, mut output) = (|source| Value::parse(source, &self.arena, false), Vec::new());
+        let merged = parse_source(stored)?.merge_update(&parse_source(partial)?)?;
+        merged.write_json(&mut JsonWriter { output: &mut output });
+        check_length(output.len()).map(|()| output.into())
+    }
+
     /// Sets the time of ingestion.
     pub fn set_time(&mut self, now: Timestamp) {
         let now = jiff::Timestamp::from_nanosecond(convert_to_nanoseconds(now)).unwrap_or_default();
@@ -343,11 +353,8 @@ impl<'a> Execution<'a> {
         document
             .budget
             .charge_steps(stored_source.measure_size().0 + document.roots[root].measure_size().0)?;
-        let mut merged_source = stored_source.clone();
         check_step(1)?;
-        if merged_source.merge_with(document.roots[root].clone(), &|stored, new| *stored = new).is_err() {
-            return Ok(false);
-        }
+        let Ok(merged_source) = stored_source.merge_update(&document.roots[root]) else { return Ok(false) };
         let partial_source = std::mem::replace(&mut document.roots[root], merged_source);
         document.is_partial = false;
         let result = condition.is_satisfied(document);

@@ -116,6 +116,17 @@ impl<'a> Value<'a> {
         Ok(())
     }
 
+    /// A copy of this stored source, with `partial` merged into it.
+    pub fn merge_update(&self, partial: &Self) -> Result<Self> {
+        let mut merged = self.clone();
+        if merged.merge_with(partial.clone(), &|stored, new| *stored = new).is_err() {
+            // `merge_with` limits only the keys of its receiver.
+            merged = partial.clone();
+            merged.merge_with(self.clone(), &|_, _| {})?;
+        }
+        Ok(merged)
+    }
+
     /// Makes this an array that ends with `other`, or with its elements.
     pub fn append_values(&mut self, other: Self) {
         let mut elements = std::mem::take(self).into_elements();

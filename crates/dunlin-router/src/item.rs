@@ -10,6 +10,8 @@ use dunlin_date::DateFormat;
 use dunlin_protocol::{IndexMetadata, WriteCondition, WriteReceipt};
 use dunlin_segment::validate_document_with_format;
 
+use crate::strict_fields::StrictFields;
+
 #[derive(Clone, Debug, Default)]
 pub struct BulkWrite {
     pub targets: Vec<TargetName>,
@@ -97,6 +99,42 @@ impl BulkOutcome {
     /// Every item still has to pass the pipelines of its index.
     pub fn create_unprocessed(item_count: usize) -> Self {
         Self { indexes: Vec::new(), items: vec![UNPROCESSED; item_count], session: SessionToken::default() }
+    }
+}
+
+/// The checks that the mapping of one index requires of its items.
+#[derive(Default)]
+pub struct ItemValidator {
+    timestamp_format: Option<DateFormat>,
+    strict_fields: Option<StrictFields>,
+}
+
+impl ItemValidator {
+    pub fn new(index: &IndexMetadata) -> Self {
+        Self {
+            timestamp_format: index
+                .mapping
+                .get_timestamp_format()
+                .and_then(|text| DateFormat::parse(text).ok()),
+            strict_fields: StrictFields::new(&index.mapping),
+        }
+    }
+
+    pub(crate) fn has_strict_templates(&self) -> bool {
+        self.strict_fields.as_ref().is_some_and(StrictFields::has_templates)
+    }
+
+    /// Returns the row's timestamp.
+    pub fn validate_item(&self, item: &WriteItem, arrival_time: Timestamp) -> Result<Timestamp> {
+        let timestamp = item.validate_item(arrival_time, self.timestamp_format.as_ref())?;
+        match (&self.strict_fields, &item.action) {
+            (None, _) | (_, ItemAction::Delete) => {}
+            (Some(fields), ItemAction::Update { upsert: Some(upsert), .. }) => {
+                fields.check_document(upsert).and(fields.check_document(&item.source))?
+            }
+            (Some(fields), _) => fields.check_document(&item.source)?,
+        }
+        Ok(timestamp)
     }
 }
 

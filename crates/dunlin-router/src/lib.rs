@@ -28,8 +28,8 @@ use dunlin_cluster::Membership;
 use dunlin_core::Environment;
 pub use get::{GetItem, GetOutcome, GetResult};
 pub use item::{
-    BulkOutcome, BulkWrite, ItemAction, TargetName, UNPROCESSED_KIND, WITHHELD_KIND, WriteItem,
-    WrittenDocument,
+    BulkOutcome, BulkWrite, ItemAction, ItemValidator, TargetName, UNPROCESSED_KIND, WITHHELD_KIND,
+    WriteItem, WrittenDocument,
 };
 pub use shards::ShardReport;
 pub use strict_fields::StrictFields;

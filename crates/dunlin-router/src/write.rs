@@ -10,17 +10,15 @@ use dunlin_core::{
     CpuPriority, DocumentId, Error, ErrorKind, GeneratedId, HashMap, HashSet, IndexUuid, MonotonicTime,
     Result, SessionToken, ShardId, Timestamp, format_error,
 };
-use dunlin_date::DateFormat;
 use dunlin_protocol::IndexMetadata;
 use futures::future::{join_all, try_join_all};
 
 use crate::admission::has_many_deletes;
 use crate::batch::{BatchPlan, MAX_BATCH_OPERATION_COUNT, PlanOutcome, PlannedItem};
 use crate::delivery::Delivery;
-use crate::item::{UNPROCESSED, WITHHELD_KIND};
+use crate::item::{ItemValidator, UNPROCESSED, WITHHELD_KIND};
 use crate::linked_targets::LinkedTargets;
 use crate::shard_choice::choose_shard;
-use crate::strict_fields::StrictFields;
 use crate::{BulkOutcome, BulkWrite, Router, WriteItem, WrittenDocument};
 
 /// Larger writes are validated on the CPU pool, so that they do not delay the I/O thread by over about 0.3 ms.
@@ -213,33 +211,17 @@ impl Router {
     /// Gives each unrouted item its own timestamp, which depends on the mapping of its index, or an error.
     /// Returns the items that it refused.
     async fn validate_items(&self, progress: &mut WriteProgress<'_>) -> Result<Vec<UnroutedItem>> {
-        let parse_format = |index: &Option<Arc<IndexMetadata>>| {
-            DateFormat::parse(index.as_ref()?.mapping.get_timestamp_format()?).ok()
-        };
-        let formats: Vec<_> = progress.indexes.iter().map(parse_format).collect();
-        let list_strict_fields =
-            |index: &Option<Arc<IndexMetadata>>| StrictFields::new(&index.as_ref()?.mapping);
-        let strict_fields: Vec<_> = progress.indexes.iter().map(list_strict_fields).collect();
-        let has_strict_templates = strict_fields.iter().flatten().any(StrictFields::has_templates);
+        let create_validator =
+            |index: &Option<Arc<IndexMetadata>>| index.as_deref().map(ItemValidator::new).unwrap_or_default();
+        let validators: Vec<_> = progress.indexes.iter().map(create_validator).collect();
+        let has_strict_templates = validators.iter().any(ItemValidator::has_strict_templates);
         let (write, items) = (progress.write.clone(), std::mem::take(&mut progress.unrouted_items));
         let byte_count: usize =
             items.iter().map(|&(item_index, _)| write.items[item_index].source.len()).sum();
         let validate = move || {
             let validate_item = |(item_index, default_timestamp): UnroutedItem| {
                 let item = &write.items[item_index];
-                let check_fields = |timestamp| match (&strict_fields[item.target], &item.action) {
-                    (None, _) | (_, crate::ItemAction::Delete) => Ok(timestamp),
-                    (Some(fields), crate::ItemAction::Update { upsert: Some(upsert), .. }) => fields
-                        .check_document(upsert)
-                        .and(fields.check_document(&item.source))
-                        .map(|()| timestamp),
-                    (Some(fields), _) => fields.check_document(&item.source).map(|()| timestamp),
-                };
-                (
-                    item_index,
-                    item.validate_item(default_timestamp, formats[item.target].as_ref())
-                        .and_then(check_fields),
-                )
+                (item_index, validators[item.target].validate_item(item, default_timestamp))
             };
             items.into_iter().map(validate_item).collect::<Vec<_>>()
         };

@@ -15,6 +15,7 @@ mod outcomes;
 mod pipeline_step;
 mod plan;
 pub(crate) mod policy;
+mod predicted_documents;
 mod processing;
 mod protobuf_fields;
 mod receipt;

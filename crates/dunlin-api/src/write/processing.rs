@@ -13,9 +13,7 @@ use std::time::Duration;
 use dunlin_core::limits::{MAX_DOCUMENT_BYTES, MAX_WRITE_DURATION};
 use dunlin_core::{Error, ErrorKind, Result, format_error};
 use dunlin_protocol::{GetOptions, IndexMetadata};
-use dunlin_router::{
-    BulkOutcome, BulkWrite, GetItem, ItemAction, UNPROCESSED_KIND, WITHHELD_KIND, WriteItem,
-};
+use dunlin_router::{BulkOutcome, BulkWrite, GetItem, UNPROCESSED_KIND, WITHHELD_KIND, WriteItem};
 
 use super::outcomes::{Cause, create_blocked_error};
 use super::staged_item::{PipelineStep, StagedItem};
@@ -154,7 +152,7 @@ impl PipelinedWrite {
         mut staging: Staging,
         memory: &mut StagingMemory,
     ) -> Result<Staging> {
-        let (positions, gets) = staging.list_incomplete_updates();
+        let (gets, documents) = staging.list_incomplete_updates();
         let (mut read_count, mut batch_size) = (0, MAX_GET_BATCH_SIZE);
         while let Some(batch) = gets[read_count..].chunks(batch_size).next()
             && request.start_time.elapsed() < MAX_WRITE_DURATION
@@ -163,26 +161,22 @@ impl PipelinedWrite {
             let results = router.get_leading_documents(batch, create_get_options(request)).await.items;
             batch_size = MAX_GET_BATCH_SIZE.min(2 * results.len());
             for result in results {
-                let staged = &mut staging.items[positions[read_count]];
+                let writes = &documents[read_count];
                 read_count += 1;
-                match result.map(|result| result.document) {
-                    Ok(Some(document)) => {
-                        *staged = self.stage_item(request, staged.item_index);
-                        staged.stored_source = Some(Box::new(document.source));
-                    }
-                    Ok(None) if matches!(staged.item.action, ItemAction::Update { upsert: Some(_), .. }) => {
-                        *staged = self.stage_item(request, staged.item_index);
-                        staged.is_document_missing = true;
-                    }
-                    Ok(None) => {
-                        let id = &gets[read_count - 1].id;
-                        staged.repair_document(&format_error!(DocumentMissing, "[{id}]: document missing"));
-                    }
+                match result {
+                    Ok(result) => staging.predicted_documents.add_document(writes, result.document),
                     Err(error) if error.kind.is_transient() => return Err(mark_as_unwritten(error)),
-                    Err(_) => {}
+                    Err(_) => continue,
+                }
+                for &position in &writes.positions {
+                    let staged = &mut staging.items[position];
+                    if staged.is_incomplete_update() {
+                        *staged = self.stage_item(request, staged.item_index);
+                    }
                 }
             }
             staging = staging.run_pipelines(request, memory).await?;
+            staging.predicted_documents = Default::default();
         }
         Ok(staging)
     }

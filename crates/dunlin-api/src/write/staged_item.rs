@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dunlin_core::Error;
+use dunlin_core::{Error, ErrorKind};
 use dunlin_protocol::WriteCondition;
 use dunlin_router::{ItemAction, WriteItem};
 
@@ -63,7 +63,7 @@ pub(super) struct StagedItem {
     pub refusal: Option<Box<(Cause, Error)>>,
     /// For the next run of an update's pipelines: the document that it changes.
     pub stored_source: Option<Box<Bytes>>,
-    /// The get of that document has found none.
+    /// That document will not exist.
     pub is_document_missing: bool,
 }
 
@@ -88,6 +88,12 @@ impl StagedItem {
     /// Whether a pipeline remains.
     pub fn is_pending(&self) -> bool {
         self.refusal.is_none() && self.step != PipelineStep::Finished
+    }
+
+    /// Whether it is an update that its pipelines have refused for a missing field.
+    pub fn is_incomplete_update(&self) -> bool {
+        matches!(self.item.action, ItemAction::Update { .. })
+            && self.refusal.as_ref().is_some_and(|refusal| refusal.1.kind == ErrorKind::Validation)
     }
 
     pub fn has_failed(&self) -> bool {

@@ -9,15 +9,16 @@ use dunlin_catalog::AutoCreate;
 use dunlin_core::limits::MAX_INDEX_NAME_BYTES;
 use dunlin_core::limits::{MAX_WRITE_DURATION, WRITE_TIMEOUT};
 use dunlin_core::{
-    Error, ErrorKind, HashMap, HashSet, MemoryReservation, Result, Timestamp, UsageCounters, format_error,
+    Error, ErrorKind, HashMap, MemoryReservation, Result, Timestamp, UsageCounters, format_error,
 };
 use dunlin_pipeline::{PipelineRunner, PipelineSet};
 use dunlin_protocol::IndexMetadata;
-use dunlin_router::{GetItem, ItemAction, TargetName, WriteItem};
+use dunlin_router::{GetItem, TargetName, WriteItem};
 
 use super::invalid_lines::MAX_NAME_BYTES;
 use super::outcomes::Cause;
 use super::pipeline_step::StepRunner;
+use super::predicted_documents::{DocumentWrites, PredictedDocuments};
 use super::staged_item::{PipelineStep, StagedItem, is_append};
 use super::write_index::AppliedPins;
 use crate::index_names::evaluate_name;
@@ -92,12 +93,21 @@ pub(super) struct Staging {
     /// By the name that a pipeline or a repair has set.
     new_targets: HashMap<TargetName, Result<usize>>,
     pins: AppliedPins,
+    /// For the next run of the pipelines.
+    pub predicted_documents: PredictedDocuments,
 }
 
 impl Staging {
     pub fn new(targets: Vec<TargetName>, item_count: usize, pins: AppliedPins) -> Self {
         let (items, indexes) = (Vec::with_capacity(item_count), vec![None; targets.len()]);
-        Self { items, targets, indexes, new_targets: HashMap::default(), pins }
+        Self {
+            items,
+            targets,
+            indexes,
+            new_targets: HashMap::default(),
+            pins,
+            predicted_documents: Default::default(),
+        }
     }
 
     /// Replaces each item that is not refused by `stage_item` of its index.
@@ -117,22 +127,47 @@ impl Staging {
         self.indexes.iter().map(|index| hash_pipelines(index).unwrap_or(0)).collect()
     }
 
-    /// The position in `items`, and the get of the stored document, of each update that its pipelines have refused for
-    /// a missing field. Omits one whose document an earlier item may change, since the get would not see that change.
-    pub fn list_incomplete_updates(&self) -> (Vec<usize>, Vec<GetItem>) {
-        let is_incomplete = |staged: &StagedItem| {
-            matches!(staged.item.action, ItemAction::Update { .. })
-                && staged.refusal.as_ref().is_some_and(|refusal| refusal.1.kind == ErrorKind::Validation)
+    /// The get and the writes of each document that has an incomplete update.
+    pub fn list_incomplete_updates(&self) -> (Vec<GetItem>, Vec<DocumentWrites>) {
+        if !self.items.iter().any(StagedItem::is_incomplete_update) {
+            return Default::default();
+        }
+        // No pipeline resolves the target of a delete, which differs from that of an update in its `auto_create`.
+        let named_indexes = self.targets.iter().zip(&self.indexes);
+        let named_indexes = &HashMap::from_iter(
+            named_indexes.filter_map(|(target, index)| Some((&target.name, index.as_ref()?.as_ref().ok()?))),
+        );
+        let list_items = |is_listed: fn(&StagedItem) -> bool| {
+            let items = self.items.iter().enumerate().filter(move |(_, staged)| is_listed(staged));
+            items.filter_map(move |(position, StagedItem { item, .. })| {
+                let index = match &self.indexes[item.target] {
+                    Some(index) => index.as_ref().ok()?,
+                    None => *named_indexes.get(&self.targets[item.target].name)?,
+                };
+                Some((position, index, item.id.as_ref()?))
+            })
         };
-        let item_count = self.items.iter().rposition(is_incomplete).map_or(0, |position| position + 1);
-        let mut written_documents = HashSet::default();
-        let create_get = |(position, staged): (usize, &StagedItem)| {
-            let index = self.indexes[staged.item.target].as_ref()?.as_ref().ok()?;
-            let id = staged.item.id.as_ref().filter(|_| staged.refusal.is_none() || is_incomplete(staged))?;
-            (written_documents.insert((index.uuid, id.clone())) && is_incomplete(staged))
-                .then(|| (position, GetItem { target: index.name.clone(), id: id.clone() }))
-        };
-        self.items[..item_count].iter().enumerate().filter_map(create_get).unzip()
+        let (mut gets, mut documents, mut document_indexes) = (Vec::new(), Vec::new(), HashMap::default());
+        for (position, index, id) in list_items(StagedItem::is_incomplete_update) {
+            let document_index = *document_indexes.entry((index.uuid, id)).or_insert_with(|| {
+                gets.push(GetItem { target: index.name.clone(), id: id.clone() });
+                documents.push(DocumentWrites {
+                    index: index.clone(),
+                    positions: Vec::new(),
+                    last_update_position: 0,
+                });
+                documents.len() - 1
+            });
+            documents[document_index].last_update_position = position;
+        }
+        for (position, index, id) in
+            list_items(|staged| staged.refusal.is_none() || staged.is_incomplete_update())
+        {
+            if let Some(&document_index) = document_indexes.get(&(index.uuid, id)) {
+                documents[document_index].positions.push(position);
+            }
+        }
+        (gets, documents)
     }
 
     /// The route pin that the sender must have before the items are sent.
@@ -219,7 +254,10 @@ impl Staging {
                     .get(&staged.item.target)
                     .unwrap_or(&self.targets[staged.item.target].name);
                 let (byte_count, has_failed) = (staged.item.count_bytes(), staged.has_failed());
+                let position = first_item + counts.item_count;
+                self.predicted_documents.prepare_update(position, staged);
                 step_runner.advance_item(staged, name, index.map(|index| index.mapping.get_pipelines()))?;
+                self.predicted_documents.apply_item(position, staged, &mut step_runner.runner);
                 counts.failure_count += usize::from(staged.has_failed() && !has_failed);
                 counts.added_bytes += staged.item.count_bytes() as isize - byte_count as isize;
                 (counts.item_count, counts.step_count) =
@@ -287,7 +325,7 @@ impl Staging {
     }
 
     fn authorize_changes(&mut self, request: &Request) {
-        let Self { items, targets, indexes, new_targets, pins } = self;
+        let Self { items, targets, indexes, new_targets, pins, .. } = self;
         let now = pins.routes.as_ref().map_or_else(|| request.get_wall_time(), |routes| routes.time);
         for staged in items.iter_mut().filter(|staged| staged.refusal.is_none()) {
             let has_new_id = std::mem::take(&mut staged.has_new_id);

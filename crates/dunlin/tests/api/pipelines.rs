@@ -38,6 +38,7 @@ async fn pipelines() {
         keeps_failed_lines_that_no_pipeline_redacts,
         changes_only_the_fields_of_an_update,
         refuses_an_update_whose_redaction_is_not_confirmed,
+        confirms_a_redaction_after_the_earlier_items_of_its_bulk,
         limits_cannot_be_ignored,
         charges_the_work_to_the_key,
         composes_built_in_components,
@@ -198,6 +199,82 @@ async fn refuses_an_update_whose_redaction_is_not_confirmed(client: Client) {
     }
     let update = json!({"doc": note, "upsert": {}});
     assert_eq!(client.send_request("POST /confirmed/_update/info", update).await.status, 400);
+}
+
+/// The final pipeline of `index` masks `token` if `service` is `auth`.
+async fn create_masking_index(client: &Client, index: &str) {
+    let mask = json!({"field": "token", "pattern": "secret", "replacement": "*", "ignore_missing": true, "if": "ctx.service == 'auth'"});
+    put_pipeline(client, index, json!([{"gsub": mask}])).await;
+    let mappings = json!({"properties": {"@timestamp": {"type": "date"}}});
+    client
+        .fetch_json(
+            &format!("PUT /{index}"),
+            json!({"settings": {"final_pipeline": index}, "mappings": mappings}),
+        )
+        .await;
+}
+
+/// For each case: the stored `service`, the earlier items of a bulk, and the `service` after them.
+fn list_earlier_items() -> Vec<(Option<&'static str>, Vec<Value>, Option<&'static str>)> {
+    let create_action = |kind: &str| json!({kind: {"_id": "1"}});
+    let [index, create, update, delete] = ["index", "create", "update", "delete"].map(create_action);
+    let (auth, web) = (json!({"service": "auth"}), json!({"service": "web"}));
+    let outdated_index = json!({"index": {"_id": "1", "if_seq_no": 1_000_000, "if_primary_term": 1}});
+    let versioned_index = json!({"index": {"_id": "1", "version": 1_000, "version_type": "external"}});
+    vec![
+        (Some("auth"), vec![], Some("auth")),
+        (Some("web"), vec![], Some("web")),
+        (Some("auth"), vec![update.clone(), json!({"doc": {"token": "secret 1"}})], Some("auth")),
+        (Some("web"), vec![update.clone(), json!({"doc": auth})], Some("auth")),
+        (Some("auth"), vec![update.clone(), json!({"doc": web})], Some("web")),
+        (
+            Some("auth"),
+            vec![update.clone(), json!({"doc": {"service": "web", "@timestamp": "x"}})],
+            Some("auth"),
+        ),
+        (Some("auth"), vec![outdated_index, web.clone()], Some("auth")),
+        (Some("web"), vec![versioned_index, auth.clone()], Some("auth")),
+        (Some("auth"), vec![create.clone(), web], Some("auth")),
+        (Some("auth"), vec![delete.clone()], None),
+        (Some("web"), vec![delete, create, auth.clone()], Some("auth")),
+        (None, vec![index, auth.clone()], Some("auth")),
+        (None, vec![update.clone(), json!({"doc": {"token": "secret"}, "upsert": auth})], Some("auth")),
+        (None, vec![update, json!({"doc": auth})], None),
+    ]
+}
+
+/// Returns the status of `update`, which follows `lines` in a bulk, and then the `token` of the document `1`.
+async fn send_update_after(
+    client: &Client,
+    index: &str,
+    service: Option<&str>,
+    lines: &[Value],
+    update: &Value,
+) -> (Value, Value) {
+    let path = format!("/{index}/_doc/1");
+    client.send_request(&format!("DELETE {path}"), "").await;
+    if let Some(service) = service {
+        client.fetch_json(&format!("PUT {path}"), json!({"service": service})).await;
+    }
+    let bulk = String::from_iter(lines.iter().map(|line| format!("{line}\n")));
+    let bulk = format!("{bulk}{}\n{update}\n", json!({"update": {"_id": "1"}}));
+    let statuses = list_item_statuses(&client.fetch_json(&format!("POST /{index}/_bulk"), bulk).await);
+    let documents = client.fetch_json(&format!("POST /{index}/_mget"), json!({"ids": ["1"]})).await;
+    (statuses.as_array().unwrap().last().unwrap().clone(), documents["docs"][0]["_source"]["token"].clone())
+}
+
+async fn confirms_a_redaction_after_the_earlier_items_of_its_bulk(client: Client) {
+    create_masking_index(&client, "sequenced").await;
+    let update = json!({"doc": {"token": "secret 2"}});
+    for (stored_service, lines, service) in list_earlier_items() {
+        let expected = match service {
+            Some("auth") => (json!(200), json!("* 2")),
+            Some(_) => (json!(400), Value::Null),
+            None => (json!(404), Value::Null),
+        };
+        let result = send_update_after(&client, "sequenced", stored_service, &lines, &update).await;
+        assert_eq!(result, expected, "{stored_service:?} {lines:?}");
+    }
 }
 
 async fn limits_cannot_be_ignored(client: Client) {
