@@ -65,6 +65,8 @@ pub(super) struct StagedItem {
     pub stored_source: Option<Box<Bytes>>,
     /// That document will not exist.
     pub is_document_missing: bool,
+    /// `PipelineRunner::repeated_keys`, while the item waits for the target of its next pipeline.
+    pub repeated_keys: Box<[String]>,
 }
 
 impl StagedItem {
@@ -82,6 +84,7 @@ impl StagedItem {
             refusal: None,
             stored_source: None,
             is_document_missing: false,
+            repeated_keys: Box::default(),
         }
     }
 
