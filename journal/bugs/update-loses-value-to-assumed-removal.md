@@ -7,9 +7,6 @@
   condition is true for that document with the update merged into it. Otherwise the update gets 400.
 - **Rejected, without a run.** Always 400 refuses the updates that 0.5.0 redacted rightly. Skipping the processor if the condition is false for the stored document
   leaks: `gsub` under `ctx.is_sensitive == true`, followed by a `remove` of `is_sensitive`, is false for every stored document.
-- **Limit.** The read is not atomic with the write. A concurrent request that makes the condition false in between does not prevent the redaction, which can overwrite its value.
-  Neither order of the two gives that result (`concurrent_update_is_overwritten_by_redaction.py`: 54 of 100 ids, and 39 in 0.5.0). A fix needs `if_seq_no` of the read, and a new run after a conflict. It was not tried.
-  An earlier item of the same bulk for that document gives 400.
 - **The same cause,** found by a second test: an assumed `gsub` or `set` hid a secret from a redaction in the final pipeline, or in a `foreach`. Those updates now get 400 unless the condition holds.
   A `set` with `ignore_empty_value` whose input `doc` lacks kept the update's value. It is now skipped only if the stored document lacks that input too.
   A `grok` or `target_field` whose source `doc` lacks still keeps the update's value of its target, since users correct extracted fields that way.
@@ -23,16 +20,30 @@
 - **Cause.** No stored document could confirm the condition, although `doc` is then not applied.
 - **Fix.** Without an `upsert` the item gets 404. With one, every assumed redaction runs on `doc`, as in 0.5.0, and the `upsert` is processed as a whole document.
 - **Limit.** If a concurrent request creates the document after the read, that `doc` is applied with unconfirmed redactions.
-- **Rejected, without a run.** Sending the `upsert` as a `create` gives 409 to concurrent upserts. Deferring an update behind an earlier item of its bulk needs one pass for each update of an id, so it still gets 400.
+- **Rejected, without a run.** Sending the `upsert` as a `create` gives 409 to concurrent upserts. Deferring an update behind an earlier item of its bulk needs one pass for each update of an id.
 - **Test.** `refuses_an_update_whose_redaction_is_not_confirmed`.
 
-## Open: two writes skip a conditional redaction
+## Regression: the second update of an id in a bulk
 
-Found by an independent model's test of clients. No fix was tried.
+- **Found by** a later independent test: syslog-ng ignores item errors, and lost 500 of 500 second updates. 0.5.0 stored them.
+- **Cause.** The get cannot see the earlier items of its own bulk, so such an update kept its 400.
+- **Fix.** `predicted_documents.rs` applies those items to the stored document, after their pipelines and the router's checks.
+  With real syslog-ng, 0 of 500 are lost. In 6,000 random items on 40 ids, 327 statuses differed from a sequential model before, and none now.
+- **Wrong at first.** No pipeline resolves the target of a `delete`, so deletes were not applied, and 80 statuses differed. They are now matched by the target's name.
+- **Rejected, without a run.** Holding an update until the earlier items are written takes one log write for each update of an id. A 429 would stop syslog-ng for good.
+- **Limits.** A `delete` under a name that no other item uses, such as a second alias, is not seen. After a version condition that follows another write of its id,
+  or an external version for a missing id, the document is unknown, and the update gets 400 as before.
+- **Cost.** Each such update parses its document again. One bulk of 10,000 updates of a small document takes 160 to 200 ms of CPU (0.5.0: 70 ms), and 1,000 updates of 100 KB take
+  210 to 240 ms (20 ms). 1,000 updates of 1 MB exceed the request's step limit and get 413. 0.5.0 stored them, and before this fix 999 got 400.
+- **Test.** `confirms_a_redaction_after_the_earlier_items_of_its_bulk`.
 
-| Script | Cause | What a fix needs |
-|---|---|---|
-| `doc_as_upsert_skips_conditional_redaction` | `doc` is processed as a new document, in which the condition's field is null. | A get for each such update whose condition reads a missing field. Some updates that 0.5.0 accepts would get 400. |
-| `repeated_key_skips_conditional_redaction` | The values of a repeated key are an array, which equals no string. | Another meaning of conditions on such lines, which also decide `drop`. |
-- **Open regression,** found by a later independent test: syslog-ng ignores the 400 of a second update of an id in one bulk, and lost 500 of 500 (`syslog_ng_loses_second_update_of_batch.py`).
-  The fix stays, since the old bug stored secrets and lost values with a 200. Not tried: holding such an update, and all later items of its id, until the earlier ones are written. A 429 would stop syslog-ng for good.
+## A concurrent update
+
+- **Found by** an independent model's test of the first fix.
+- **Symptom.** A request that made the condition false between the read and the write had its value overwritten by the redaction: 54 of 100 ids, and 39 in 0.5.0.
+- **Fix.** An update that its pipelines changed is sent with `if_seq_no` of the read, and staged again after a conflict. After three conflicts it is sent without, so that a busy id finishes.
+- **Open.** That last attempt has the old race. So has an id with several items in one bulk, since a repeat would change their order (`concurrent_update_is_overwritten_by_bulk.py`), and an id that is created after the read.
+- **Cost.** Up to four reads and writes for an update of a busy id. 160 such updates of one id from 8 clients took 13 s and 22 s in two runs, against 3.9 s in one run before, on an overloaded machine.
+- **Test.** `concurrent_update_is_overwritten_by_redaction.py`.
+
+Two writes that skipped a conditional redaction have [their own entry](condition-reads-other-document-than-stored.md).

@@ -145,3 +145,17 @@ fn upsert_needs_no_stored_document_if_no_redaction_would_change_it() {
         assert_eq!(result.as_deref(), Ok(""), "{processor}");
     }
 }
+
+/// See the README's known issues.
+#[test]
+#[should_panic(expected = "the token is stored")]
+fn upsert_skips_redaction_if_the_stored_document_lacks_its_condition() {
+    let processors = json!([
+        {"remove": {"field": "token", "if": IS_AUTH}},
+        {"remove": {"field": "service", "ignore_missing": true}},
+    ]);
+    let stored_source =
+        run_pipeline(&processors, r#"{"service":"auth","token":"a"}"#, DocumentKind::Whole, None).unwrap();
+    let result = run_pipeline(&processors, r#"{"token":"b"}"#, DocumentKind::Upsert, Some(&stored_source));
+    assert_ne!(result.as_deref(), Ok(""), "the token is stored");
+}
