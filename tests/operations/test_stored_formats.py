@@ -222,6 +222,26 @@ def test_upgrade_replaces_only_the_types_that_hide_earlier_values(tmp_path: Path
         assert {index: fetch_types(client, index, "value")["value"][0] for index in expected} == expected
 
 
+def test_upgrade_allows_for_overwritten_documents(tmp_path: Path) -> None:
+    """0.5.0 chose the type of `value` in each index from these rows of 0.4.0, and then stored those after the semicolon.
+
+    dates: 100 dates; 200 epoch times, and the dates again
+    numbers: 100 numbers; 200 words, the numbers again, and 150 of the words again
+    continued: 100 numbers; 400 words, 150 numbers, and the first numbers again
+    hidden: 1,000 words, of which 10 segments overwrote one each with a number; 200 words
+    merged: as `hidden`; a deletion of half the words, whose merge gave the others segment format 5
+    touched: 1,000 words and 10 segments of one number; 200 words, one of the numbers again, and that deletion
+    rewritten: 1,000 words and 10 segments of one number; all of them again"""
+    objects, _ = read_fixture(FIXTURE_DIRECTORY / "cases/overwritten-values-v7.zip")
+    expected = {"dates": "date", "numbers": "long", "continued": "long"}
+    expected |= dict.fromkeys(["hidden", "merged", "touched", "rewritten"], "text")
+    with Cluster(tmp_path) as cluster:
+        upload_objects(cluster.start_blob_service(), objects)
+        client = cluster.create_client(cluster.start_nodes("coordinator", "indexer", "searcher")[2])
+        client.wait_for_success("GET /_count")
+        assert {index: fetch_types(client, index, "value")["value"][0] for index in expected} == expected
+
+
 def test_upgrade_samples_an_object_once_it_is_restored(tmp_path: Path) -> None:
     objects, _ = read_fixture(FIXTURE_DIRECTORY / "cases/sampled-fields-v6.zip")
     missing_objects = {DAMAGED_KEY: objects.pop(DAMAGED_KEY)}

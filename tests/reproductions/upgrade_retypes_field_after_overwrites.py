@@ -4,7 +4,7 @@ DUNLIN_OLD_BINARY is release 0.4.0, and DUNLIN_PREVIOUS_BINARY is release 0.5.0.
 Trigger: 0.5.0 updates or overwrites the documents of 0.4.0, with a later `@timestamp` or without one. `--control` does not.
 """
 
-# Expected failure: needs an earlier release
+# Runs: only when named
 
 import os
 import time

@@ -123,6 +123,7 @@ pub(crate) struct Footer {
     pub may_have_stale_tokens: bool,
     /// True before format version 4. See [`crate::has_day_suffix`].
     pub counts_day_suffixes_as_dates: bool,
+    pub format_version: u16,
 }
 
 impl SectionLocation {
@@ -298,6 +299,7 @@ impl Footer {
         let mut footer = Self {
             may_have_stale_tokens: version == 1,
             counts_day_suffixes_as_dates: version < 4,
+            format_version: version,
             ..Self::default()
         };
         let mut offset = 0;

@@ -106,6 +106,10 @@ impl SegmentReader {
         self.footer.counts_day_suffixes_as_dates
     }
 
+    pub fn get_format_version(&self) -> u16 {
+        self.footer.format_version
+    }
+
     pub(crate) fn get_column_info(&self, column: u32) -> ColumnInfo<'_> {
         let name = &self.footer.columns[column as usize];
         ColumnInfo {

@@ -32,6 +32,8 @@ const SAMPLE_GROUP_COUNT: usize = 3;
 const SAMPLE_VALUE_COUNT: usize = 256;
 /// The earliest values of a path that are compared with the kind that release 0.5.0 chose.
 const EARLIEST_VALUE_COUNT: usize = 16;
+/// Release 0.5.0 introduced this segment format, so the rows of an older segment precede its choice of a kind.
+const TYPED_SEGMENT_FORMAT_VERSION: u16 = 5;
 const CONCURRENT_SAMPLE_COUNT: usize = 8;
 const CONCURRENT_FOOTER_COUNT: usize = 64;
 /// At twice this many paths, a sample keeps the most frequent.
@@ -40,6 +42,10 @@ const KEPT_PATH_COUNT: usize = 2 * MAX_STORED_PATH_COUNT;
 #[derive(Default)]
 struct PathSample {
     counts: KindCounts,
+    /// The part of `counts` in rows with a version above 1, whose first arrival is unknown.
+    rewritten_counts: KindCounts,
+    /// The part of `counts` in segments before `TYPED_SEGMENT_FORMAT_VERSION`.
+    old_format_counts: KindCounts,
     json_types: JsonTypes,
     /// Of the sampled values that are no placeholders, in the order of their last write.
     earliest_values: Vec<(SequenceNumber, ValueKind)>,
@@ -58,8 +64,31 @@ fn merge_least_values<T: Ord + Copy>(values: &mut Vec<T>, new_values: &[T]) {
 impl PathSample {
     fn add_sample(&mut self, other: &Self) {
         self.counts.add_counts(&other.counts);
+        self.rewritten_counts.add_counts(&other.rewritten_counts);
+        self.old_format_counts.add_counts(&other.old_format_counts);
         merge_least_values(&mut self.earliest_values, &other.earliest_values);
         merge_least_values(&mut self.oldest_values, &other.oldest_values);
+    }
+
+    fn scale_counts(&mut self, factor: f64) {
+        for counts in [&mut self.counts, &mut self.rewritten_counts, &mut self.old_format_counts] {
+            counts.scale_counts(factor);
+        }
+    }
+
+    /// Whether the values of `known_kinds` may have preceded those of `majority_kinds`, and only follow them because
+    /// their rows were written again.
+    fn may_be_reordered(&self, known_kinds: &[ValueKind], majority_kinds: &[ValueKind]) -> bool {
+        let (known_count, rewritten_count) =
+            (self.counts.count_values(known_kinds), self.rewritten_counts.count_values(known_kinds));
+        let rewritten_majority_count = self.rewritten_counts.count_values(majority_kinds);
+        let is_only_known_type_all_rewritten = rewritten_count == known_count
+            && rewritten_majority_count < self.counts.count_values(majority_kinds);
+        // A few rewritten rows among many of their type would not change the decision if they came first.
+        let dominates_rewritten_rows = rewritten_count > rewritten_majority_count
+            && rewritten_count > known_count.min(EARLIEST_VALUE_COUNT as u64) / 2;
+        rewritten_count > self.old_format_counts.count_values(majority_kinds)
+            && (is_only_known_type_all_rewritten || dominates_rewritten_rows)
     }
 
     fn count_values(&self) -> u64 {
@@ -98,16 +127,23 @@ impl Sample {
 
     /// Whether `known`, which release 0.5.0 took from the newest segments, hides the older values of `path`. Text hides none. If
     /// the earliest values lack the type of the `majority`, that may have arrived after the choice.
-    fn contradicts_kind(&self, path: &str, known: ValueKind, majority: ValueKind) -> bool {
+    fn contradicts_kind(&self, path: &str, known: PathKind, majority: ValueKind) -> bool {
         let detect_type = |kind| {
             self.mapping.detect_type(path, if kind == ValueKind::Float { ValueKind::Integer } else { kind })
         };
-        let Some(PathSample { counts, earliest_values, oldest_values, .. }) = self.paths.get(path) else {
+        let Some(sample @ PathSample { counts, earliest_values, oldest_values, .. }) = self.paths.get(path)
+        else {
             return false;
         };
-        let (known_type, majority_type) = (detect_type(known), detect_type(majority));
-        let known_kinds =
-            Vec::from_iter(ValueKind::ALL.into_iter().filter(|&kind| detect_type(kind) == known_type));
+        let (known_type, majority_type) = (detect_type(known.first), detect_type(majority));
+        let [known_kinds, majority_kinds] = [known_type, majority_type]
+            .map(|name| Vec::from_iter(ValueKind::ALL.into_iter().filter(|&kind| detect_type(kind) == name)));
+        // 0.5.0 recorded the JSON type of every value that it stored, so values of another type precede its choice.
+        if known.json_types.contains(majority.get_json_type())
+            && sample.may_be_reordered(&known_kinds, &majority_kinds)
+        {
+            return false;
+        }
         let known_count = counts.count_values(&known_kinds);
         // An update changes the order by sequence number, and a backfill the order by time, so both must agree.
         let orders = [
@@ -149,7 +185,7 @@ impl Sample {
                 None => known,
                 Some(sampled) if seeding == Seeding::Pending => known.merge_with(sampled),
                 Some(sampled) if lacks_counts => {
-                    let kind = match self.contradicts_kind(path, known.kind.first, sampled.kind.first) {
+                    let kind = match self.contradicts_kind(path, known.kind, sampled.kind.first) {
                         true => sampled.kind.combine_with_later(known.kind),
                         false => known.kind.combine_with_later(sampled.kind),
                     };
@@ -206,14 +242,17 @@ fn sample_group(
     };
     let (sequences, mut values) = (group.read_sequences()?, Vec::new());
     let (summary, mut timed_values) = (reader.get_summary(), Vec::new());
+    let versions = group.read_versions()?;
     for (position, row) in rows.iter().enumerate() {
         let is_counted = position % step == 0;
         if (is_counted || position < EARLIEST_VALUE_COUNT)
             && let Some(kind) = classify_row(row)
         {
-            sample
-                .counts
-                .add_values(kind, if is_counted { step.min(row_count - position) as u64 } else { 0 });
+            let count = if is_counted { step.min(row_count - position) as u64 } else { 0 };
+            sample.counts.add_values(kind, count);
+            if versions.get_i64(row) > 1 {
+                sample.rewritten_counts.add_values(kind, count);
+            }
             let sequence = SequenceNumber(sequences.get_i64(row) as u64);
             if kind != ValueKind::Placeholder {
                 values.push((sequence, kind));
@@ -221,6 +260,9 @@ fn sample_group(
                     .push(((summary.time_range.start, summary.id, group.get_first_row() + row), kind));
             }
         }
+    }
+    if reader.get_format_version() < TYPED_SEGMENT_FORMAT_VERSION {
+        sample.old_format_counts = sample.counts.clone();
     }
     merge_least_values(&mut sample.earliest_values, &values);
     merge_least_values(&mut sample.oldest_values, &timed_values);
@@ -245,7 +287,7 @@ fn sample_column(
         }
         missing_chunks.into_result()?;
         if sample.count_values() > 0 {
-            sample.counts.scale_counts((groups.len() - offset) as f64 / sampled_groups.len() as f64);
+            sample.scale_counts((groups.len() - offset) as f64 / sampled_groups.len() as f64);
             break;
         }
     }
@@ -318,7 +360,7 @@ impl Sampler<'_> {
         });
         let (column_samples, mut sample) = (reads.await?, self.sample.lock());
         for ((path, _, value_type), mut column_sample) in columns.into_iter().zip(column_samples) {
-            column_sample.counts.scale_counts(weight.unwrap_or(1.0));
+            column_sample.scale_counts(weight.unwrap_or(1.0));
             let path_sample = sample.paths.entry(path).or_default();
             path_sample.add_sample(&column_sample);
             path_sample.json_types = path_sample.json_types | value_type.get_default_kind().get_json_type();
@@ -423,7 +465,7 @@ mod tests {
                 let sample =
                     Sample { paths: [("value".to_owned(), path_sample)].into(), ..Sample::default() };
                 assert_eq!(
-                    sample.contradicts_kind("value", known, majority),
+                    sample.contradicts_kind("value", known.into(), majority),
                     expected,
                     "{known:?}, {oldest_kind:?}"
                 );

@@ -244,6 +244,10 @@ impl<'a> RowGroup<'a> {
         self.read_integers(SystemSection::Sequences)
     }
 
+    pub fn read_versions(&self) -> ReadResult<NumberColumn<'a>> {
+        self.read_integers(SystemSection::Versions)
+    }
+
     pub(crate) fn read_shapes(&self) -> ReadResult<Shapes<'a>> {
         Ok(Shapes::read(self.read_system_section(SystemSection::Shapes)?, self.get_row_count())?)
     }
