@@ -11,6 +11,14 @@
 - **Rejected** without a run:
   - Checking only after a deletion. A view shows deletes only until a merge, so it cannot show that none happened.
   - Real-time gets, as in the failed attempt. Outside the id window a get returns the older of two rows, which would look like a replacement.
+- **Failed attempt for aggregated values.** A client-side prototype ran a `terms` search again on a real cluster, after each of five changes. No rule was right for all, so none went into the holder:
+
+  | Drop the result if | Deletion | Deletion and a new line | Overwrite | Only new lines |
+  |---|---|---|---|---|
+  | The count of matches is lower | Found | Missed | Missed | Kept |
+  | A key is missing, or anything differs | Found | Found | Found | Wrongly dropped |
+
+  The count also drops a result after the deletion of a line whose key remains. It would be exact with a bound on each shard's sequence numbers, which queries lack. Even then, by reading, each expired line would end a result that covers the oldest data.
 - **Cost.** Median of five gets on three shared cores and a local store, with 500,000 lines: 5 ms for 10 hits, 93 ms for 10,000, and 57 ms for 450 hits in 150 indexes. In a store outage six gets took up to 0.84 s.
   A client must submit the search again after a hit is replaced or has expired. The hits' ids count against the memory for results.
 - **Open.**
