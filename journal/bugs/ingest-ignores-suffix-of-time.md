@@ -9,3 +9,6 @@
 - **Variants,** from an independent model's test: `:123` as milliseconds hid the zone after it, and `p.m.` was ignored, as was an offset after a tab in a member's value. All three are now read (`reads_rare_spellings_after_the_seconds`).
   A second test found that `P.M. Smith` then added 12 hours, so the previous line decides it, as for `PM:`.
   In a text line a tab still separates columns, and a three-digit number that follows the seconds after a colon adds under a second.
+- **A regression of that change,** found by a third test: after such a number, `10:00:00:200 2021 bytes` gave a year and `10:00:00:404 -1000 rows` a zone, which 0.5.0 did not read.
+  After a colon's digits, a number before a lowercase word now starts the message, unless it has a leading zero, is the year of a time with a weekday, or is an offset as long as the previous line's.
+  **Cost:** in `10:00:00:123 +1000 started` as a first line, `--time-zone` decides as in 0.5.0, and a note counts the line. Test: `quantity_after_a_status_is_no_year_or_zone`.

@@ -103,6 +103,11 @@ impl CsvReader {
         is_header.then_some(reader)
     }
 
+    /// Omits the unnamed columns, such as the one before a leading delimiter.
+    pub fn list_column_names(&self) -> Vec<String> {
+        self.column_names.iter().filter(|name| !name.is_empty()).cloned().collect()
+    }
+
     /// Returns the rows that `line` completes.
     fn add_line(&mut self, line_number: u64, line: &str) -> Vec<InputLine> {
         self.splitter.add_line(line_number, line);

@@ -30,7 +30,7 @@ use super::time_sequence::TimeSequence;
 use crate::json_members::{decode_value, list_members};
 
 /// How long a record from a pipe waits for its next line.
-const CONTINUATION_TIMEOUT: Duration = Duration::from_millis(500);
+pub const CONTINUATION_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a record from a pipe waits for all of its lines.
 pub const RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 /// The largest difference between the times of consecutive lines of a container's stack trace.
@@ -111,6 +111,8 @@ pub struct RecordReader {
     pub format_counts: BTreeMap<LineFormat, u64>,
     /// A task then joins the lines into rows, and receives `stop_notification`.
     is_csv: bool,
+    /// Those of the CSV header that are not empty.
+    column_names: Vec<String>,
     /// By CSV column, whether its first number was a time.
     has_epoch_times: BTreeMap<String, bool>,
     csv_row_count: u64,
@@ -224,6 +226,7 @@ impl RecordReader {
             idle_start: None,
             format_counts: BTreeMap::new(),
             is_csv: false,
+            column_names: Vec::new(),
             has_epoch_times: BTreeMap::new(),
             csv_row_count: 0,
             invalid_csv_row_count: 0,
@@ -329,9 +332,7 @@ impl RecordReader {
     }
 
     fn add_line(&mut self, InputLine { number, content }: InputLine) {
-        let idle_time = self.idle_start.take().map(|start| start.elapsed());
-        self.times.total_idle_time +=
-            idle_time.filter(|time| *time >= CONTINUATION_TIMEOUT).unwrap_or_default();
+        self.times.total_idle_time += self.idle_start.take().map(|start| start.elapsed()).unwrap_or_default();
         let result = content.and_then(|content| match content {
             LineContent::Json(json) => self.add_json(number, json, false),
             LineContent::CsvRow(json) => {
@@ -339,6 +340,7 @@ impl RecordReader {
                 self.add_json(number, json, true)
             }
             LineContent::CsvHeader(reader) => {
+                self.column_names = reader.list_column_names();
                 self.start_csv_task(*reader);
                 Ok(())
             }
@@ -470,11 +472,15 @@ impl RecordReader {
 
     /// First columns `Date`, with a year, and `Time` date the row, unless another column can be the same time with its zone.
     fn find_row_time(&mut self, cells: &[(String, &str)]) -> Option<Timestamp> {
+        let earlier_history = self.parser.history;
         let cell_time = self.find_cell_time(cells);
         let [(date_name, date), (time_name, time), other_cells @ ..] = cells else { return cell_time };
         let has_year =
             date.split(|character: char| !character.is_ascii_digit()).any(|digits| digits.len() == 4);
-        let is_pair = date_name.eq_ignore_ascii_case("date") && time_name.eq_ignore_ascii_case("time");
+        // `cells` omits the empty ones, so only the header shows which columns are the first.
+        let is_pair = date_name.eq_ignore_ascii_case("date")
+            && time_name.eq_ignore_ascii_case("time")
+            && self.column_names.iter().take(2).eq([date_name, time_name]);
         if !(is_pair && has_year && other_cells.iter().any(|(name, _)| is_time_column(name))) {
             return cell_time;
         }
@@ -482,18 +488,31 @@ impl RecordReader {
         let is_distant = |time: &Timestamp| {
             cell_time.is_none_or(|cell_time| cell_time.duration_since(*time).abs() > MAX_ZONE_OFFSET)
         };
-        self.parser.parse_value(&text).filter(is_distant).or(cell_time)
+        // Each candidate is compared with the previous row, and only the chosen one with the next.
+        let cell_history = std::mem::replace(&mut self.parser.history, earlier_history);
+        self.parser.parse_value(&text).filter(is_distant).or_else(|| {
+            self.parser.history = cell_history;
+            cell_time
+        })
     }
 
     /// The first cell that has a time, if it is the row's first or its column is named as a time. A number is a duration
     /// if its column's first one was no time, or if the column is named as `response_time` is and another has a written time.
     fn find_cell_time(&mut self, cells: &[(String, &str)]) -> Option<Timestamp> {
+        // `cells` omits the empty ones, so it can start with a later column.
+        let has_first_column = cells.first().is_some_and(|(name, _)| {
+            self.column_names
+                .iter()
+                .position(|column_name| column_name == name)
+                .is_none_or(|index| index == 0)
+        });
         let texts: Vec<_> = (cells.iter().enumerate())
-            .filter(|(index, (name, value))| is_time_column(name) || *index == 0 && value.starts_with('"'))
-            .map(|(index, (name, value))| (index, name, decode_value(value).trim().to_owned()))
+            .map(|(index, cell)| (index == 0 && has_first_column, cell))
+            .filter(|(is_first, (name, value))| is_time_column(name) || *is_first && value.starts_with('"'))
+            .map(|(is_first, (name, value))| (is_first, name, decode_value(value).trim().to_owned()))
             .collect();
         let mut ambiguous_time = None;
-        for (index, name, text) in &texts {
+        for (is_first, name, text) in &texts {
             let time = self.parser.parse_value(text);
             let Ok(number) = text.parse::<f64>() else {
                 match time {
@@ -509,7 +528,7 @@ impl RecordReader {
                 continue;
             }
             match time {
-                Some(_) if *index > 0 && name.to_lowercase().ends_with("time") => ambiguous_time = time,
+                Some(_) if !is_first && name.to_lowercase().ends_with("time") => ambiguous_time = time,
                 Some(_) => return time,
                 None => {}
             }

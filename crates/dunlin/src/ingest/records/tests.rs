@@ -561,6 +561,51 @@ async fn csv_duration_is_no_time() {
 }
 
 #[tokio::test]
+async fn empty_cell_makes_no_other_column_the_first() {
+    for text in [
+        "user,date,time,created_at\n,2026-05-01,12:00:00,2026-01-02 03:04:05",
+        "date,user,time,created_at\n2026-05-01,,12:00:00,2026-01-02 03:04:05",
+        "user,last_login,created_at\n,2020-01-01 00:00:00,2026-01-02 03:04:05",
+        "path,response_time,created_at\n,1500000000,2026-01-02 03:04:05",
+        "user,date,time\n,2026-01-02,03:04:05",
+        "|when|expires_at|\n|2026-01-02 03:04:05|2027-01-01 00:00:00|",
+        ",expires_at\n2026-01-02 03:04:05,2027-01-01 00:00:00",
+    ] {
+        assert_eq!(read_field(text, &[], "@timestamp").await, json!(["2026-01-02T03:04:05Z"]), "{text}");
+    }
+}
+
+#[tokio::test]
+async fn previous_row_decides_the_repeated_hour() {
+    for other_time in ["2024-01-01 00:00:00", "2027-01-01 00:00:00"] {
+        let rows = ["01:50", "02:50", "02:10"].map(|time| format!("2026-10-25,{time}:00,{other_time}"));
+        let text = format!("Date,Time,changed_at\n{}", rows.join("\n"));
+        assert_eq!(
+            read_field(&text, &["--time-zone=Europe/Paris"], "@timestamp").await,
+            json!(["2026-10-24T23:50:00Z", "2026-10-25T00:50:00Z", "2026-10-25T01:10:00Z"]),
+            "{text}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_pauses_of_a_pipe_add_up() {
+    let (sender, receiver) = mpsc::channel(8);
+    tokio::spawn(async move {
+        for (number, text) in (1..).zip(["2026-01-02 03:04:05 started", "a", "b", "c", "d"]) {
+            sender.send(InputLine { number, content: Ok(LineContent::Text(text.to_owned())) }).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    });
+    let (mut reader, mut times) = (create_reader(receiver, &[], true), Vec::new());
+    while let Some((_, document)) = reader.read_record().await {
+        times.push(serde_json::from_str::<Value>(&document.unwrap()).unwrap()["@timestamp"].take());
+    }
+    let fractions = ["", ".000000001", ".000000002", ".600000003", ".800000004"];
+    assert_eq!(times, fractions.map(|fraction| format!("2026-01-02T03:04:05{fraction}Z")));
+}
+
+#[tokio::test]
 async fn reads_rare_spellings_after_the_seconds() {
     for (time, expected) in [
         ("2026-01-02T10:00:00:123-0800", "2026-01-02T18:00:00.123Z"),
@@ -576,6 +621,25 @@ async fn reads_rare_spellings_after_the_seconds() {
     }
     let line = json!({"time": "2026-01-02 10:00:00\t-0800"}).to_string();
     assert_eq!(read_field(&line, &[], "@timestamp").await, json!(["2026-01-02T18:00:00Z"]));
+}
+
+#[tokio::test]
+async fn quantity_after_a_status_is_no_year_or_zone() {
+    for (text, expected) in [
+        ("Jan  2 10:00:00:200 2021 bytes", "2026-01-02T10:00:00.2Z"),
+        ("Jan  2 10:00:00:200 2021 H3C SHELL/5/LOGIN", "2021-01-02T10:00:00.2Z"),
+        ("Sat Jan  2 10:00:00:200 2021 started", "2021-01-02T10:00:00.2Z"),
+        ("2026-01-02 10:00:00:404 -1000 rows", "2026-01-02T10:00:00.404Z"),
+        ("2026-01-02 10:00:00:404 +10 users", "2026-01-02T10:00:00.404Z"),
+        ("2026-01-02 09:00:00:200 ok\n2026-01-02 10:00:00:404 -1000 rows", "2026-01-02T10:00:00.404Z"),
+        ("2026-01-02 10:00:00:404 -0800 started", "2026-01-02T18:00:00.404Z"),
+        ("2026-01-02 10:00:00:404 +1000 INFO", "2026-01-02T00:00:00.404Z"),
+        ("2026-01-02 03:00:00:000 +1000 INFO\n2026-01-02 10:00:00:404 +1000 ok", "2026-01-02T00:00:00.404Z"),
+        ("2026-01-02 10:00:00.404 +1000 started", "2026-01-02T00:00:00.404Z"),
+    ] {
+        let times = read_field(text, &["--year=2026"], "@timestamp").await;
+        assert_eq!(times.as_array().unwrap().last().unwrap(), expected, "{text}");
+    }
 }
 
 #[tokio::test]
