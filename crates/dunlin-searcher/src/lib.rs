@@ -14,6 +14,8 @@
 //!
 //! In the background a searcher reports its load (`load_meter`, `working_set`), and loads its new replicas (`replicas`)
 //! and the segments that owners announce (`prefetch`). `searcher` starts all of these, and `node` holds what they share.
+// The proof that the future of a root request is `Send` nests about 128 types, which is the default limit.
+#![recursion_limit = "256"]
 
 mod api;
 mod cells;

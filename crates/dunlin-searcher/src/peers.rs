@@ -476,6 +476,7 @@ impl Peers {
         let hedge_delay =
             (hedging == Hedging::IfLate).then(|| self.hedge_policy.lock().start_request(method));
         let (mut pending_delay, mut is_late) = (hedge_delay, false);
+        let mut silence_start_time = None;
         loop {
             let latest = untried.next();
             if let Some(member) = latest {
@@ -487,7 +488,7 @@ impl Peers {
             let delay = pending_delay.take();
             let timer = async {
                 let Some((member, next_member)) = latest.zip(untried.as_slice().first()) else {
-                    return self.wait_until_abandoned(&running).await;
+                    return self.wait_until_abandoned(&running, &mut silence_start_time).await;
                 };
                 let late =
                     self.wait_until_late([member, next_member], delay.unwrap_or_default(), &mut is_late);
@@ -543,19 +544,27 @@ impl Peers {
         }))
     }
 
-    /// Returns once every one of `members` has been unresponsive for `ABANDON_DELAY`.
-    async fn wait_until_abandoned(self: &Arc<Self>, members: &[&Arc<Member>]) {
+    /// Returns once every one of `members` has been unresponsive for `ABANDON_DELAY`. `silence_start_time` carries the start
+    /// of that period to a later call with a subset of `members`, so that the failure of one attempt does not restart it.
+    async fn wait_until_abandoned(
+        self: &Arc<Self>,
+        members: &[&Arc<Member>],
+        silence_start_time: &mut Option<MonotonicTime>,
+    ) {
         if members.iter().any(|member| self.is_local(member)) {
             return std::future::pending().await;
         }
         loop {
-            join_all(members.iter().map(|member| self.wait_until_unresponsive(member))).await;
-            let start_time = self.environment.get_monotonic_time();
-            self.environment.sleep(ABANDON_DELAY).await;
+            if silence_start_time.is_none() {
+                join_all(members.iter().map(|member| self.wait_until_unresponsive(member))).await;
+            }
+            let start_time = *silence_start_time.get_or_insert(self.environment.get_monotonic_time());
+            self.environment.sleep_until(start_time + ABANDON_DELAY).await;
             let is_silent = |node| self.update_peer(node, |peer| peer.last_response_time < start_time);
             if members.iter().all(|member| is_silent(member.id)) {
                 return;
             }
+            *silence_start_time = None;
         }
     }
 }

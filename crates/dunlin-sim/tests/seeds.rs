@@ -78,13 +78,6 @@ fn opens_every_point_in_time_on_a_slow_store() {
     }
 }
 
-/// Expected failure: see `journal/bugs/slow-jobs-refuse-similar-searches.md`. Another order of random draws needs another seed.
-#[test]
-#[should_panic(expected = "ms of long searches in progress")]
-fn slow_jobs_refuse_no_search_after_the_faults() {
-    run_checked_seed(4653, None);
-}
-
 /// See `journal/bugs/new-leader-restores-outdated-members.md`.
 #[test]
 fn serves_after_a_leader_change_that_follows_several_faults() {

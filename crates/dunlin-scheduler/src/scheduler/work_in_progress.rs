@@ -174,3 +174,28 @@ impl WorkInProgress {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Expected failure: see `journal/bugs/slow-jobs-refuse-similar-searches.md`.
+    #[test]
+    #[should_panic(expected = "ms of long searches in progress")]
+    fn one_slow_job_refuses_no_quick_search_of_its_class() {
+        let mut work = WorkInProgress::new(Duration::from_secs(1), 4);
+        let class = WorkClass {
+            tenant: 1,
+            priority: SearchPriority::default(),
+            estimate_magnitude: 0,
+            is_leaf: false,
+        };
+        let (cost, start_time) = (Duration::from_millis(50), MonotonicTime::default());
+        for _ in 0..12 {
+            work.add_search(class, cost, Duration::ZERO, start_time).unwrap();
+        }
+        work.raise_cost(class, Duration::from_secs(3), start_time);
+        // The searches in progress need 3.55 s in all, and the limit is 12 s.
+        work.add_search(class, cost, Duration::ZERO, start_time + Duration::from_secs(2)).unwrap();
+    }
+}

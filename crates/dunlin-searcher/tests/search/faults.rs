@@ -95,6 +95,29 @@ async fn paused_or_killed_searcher_fails_no_search() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn failed_connections_do_not_prolong_the_wait_for_a_silent_root() {
+    let mut durations = Vec::new();
+    for survivor in 0..8 {
+        let mut cluster = TestCluster::start(8, SearcherConfig::default()).await;
+        let index = create_index(1, &[1]);
+        cluster.add_segment(&index, 1, 100, Residence::Fresh).await;
+        // The client then has a connection to the first root only. Its attempts at the others fail after 1.5 s.
+        cluster.assert_search(&[&index]).await;
+        let mut isolated_nodes = cluster.nodes.split_off(2);
+        cluster.nodes.push(isolated_nodes.remove(survivor));
+        isolated_nodes.iter().for_each(|node| cluster.network.isolate_address(&node.member.rpc_address));
+        let indexes = [&index];
+        let (duration, ()) = futures::join!(cluster.assert_search(&indexes), async {
+            cluster.sleep_millis(1_700).await;
+            cluster.publish_state(NodeId(0));
+        });
+        durations.push(duration.as_millis());
+    }
+    let max_duration = durations.iter().max().unwrap();
+    assert!((2_000..2_700).contains(max_duration), "{durations:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn fails_in_bounded_time_without_searchers_and_recovers() {
     let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;
     let index = create_index(1, &[1]);
