@@ -1,8 +1,9 @@
 # An indexer released its shards to a stream that could not upload
 
-- **Found by** an independent model's test of the idle indexer's log probes. It is open.
-- **Symptom.** One log prefix refuses uploads, and all do by the time the indexer starts a new stream. Searches then get 503 until uploads work. Nothing is lost.
-- **Cause.** `own_shard` releases a shard before the new stream has confirmed its first slot. Busy indexers have always done so; the probes now take idle ones there too.
-- **Not tried.** Awaiting `confirm_first_slot` first should keep the reads. It changes every move off a blocked stream, and there was no time to test that independently.
-- **Why the probes stay.** Without them, one refusing prefix and a crash leave the shards without reads and writes. This needs every prefix to fail, in a certain order.
-- **Test.** `idle_indexer_releases_shards_to_failing_stream.py`, expected to fail.
+- **Found by** an independent model's test of the idle indexer's log probes.
+- **Symptom.** One log prefix refused uploads, and all did by the time the indexer started a new stream. Searches then got 503 until uploads worked. Nothing was lost.
+- **Cause.** `hand_over_locally` released a shard before the new stream had confirmed its first slot, which the claim needs. Busy indexers had always done so; the probes took idle ones there too.
+- **Fix.** It first waits for that slot, while the old ownership serves. A requested release ends the wait, so the move off a blocked stream, a reassignment and a drain are as before.
+- **Cost.** The move off one failing prefix starts one upload later. That was not timed.
+- **Why the probes stay.** Without them, one refusing prefix and a crash leave the shards without reads and writes.
+- **Test.** `shards_serve_views_until_the_replacement_stream_has_a_slot` in `dunlin-indexer`. It replaces a script of 90 s.

@@ -130,7 +130,7 @@ pub(crate) async fn own_shard(
         release_wait: None,
     };
     if let Ok(ownership) = node.get_shard(shard, |ownership| !ownership.log.is_fenced()) {
-        takeover.local_offer = ownership.hand_over_locally().await;
+        takeover.local_offer = ownership.hand_over_locally(&takeover.log).await;
         takeover.id_prefetch = Some(IdPrefetch::copy_from(&ownership));
         takeover.start_time = node.get_time();
     } else if !node.is_assigned(shard) {

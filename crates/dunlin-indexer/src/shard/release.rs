@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dunlin_core::{HashSet, Result, SequenceNumber, format_error};
-use dunlin_log::LogPosition;
+use dunlin_log::{LogPosition, LogWriter};
 use dunlin_store::SwapOutcome;
 
 use super::commit::UploadedCommit;
@@ -223,8 +223,14 @@ impl Shard {
             && self.node.is_assigned(self.id)
     }
 
-    /// Starts a planned move to this node's new stream. `None` if the ownership ends without an offer.
-    pub(crate) async fn hand_over_locally(&self) -> Option<HandoverOffer> {
+    /// Starts a planned move to this node's `new_log`. `None` if the ownership ends without an offer.
+    pub(crate) async fn hand_over_locally(&self, new_log: &LogWriter) -> Option<HandoverOffer> {
+        // The claim needs that slot, so an earlier offer would leave the shard unserved while the uploads of `new_log` fail.
+        tokio::select! {
+            biased;
+            _ = self.wait_until(|| self.release.is_requested()) => {}
+            result = new_log.confirm_first_slot() => result.ok()?,
+        }
         self.release.is_stream_replaced.store(true, Ordering::Release);
         self.release.has_successor.store(true, Ordering::Release);
         self.request_commit();

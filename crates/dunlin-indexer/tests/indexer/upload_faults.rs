@@ -1,10 +1,12 @@
 //! Uploads that hang, are slow or are refused while reads succeed.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dunlin_core::ErrorKind;
 use dunlin_indexer::IndexerConfig;
-use dunlin_protocol::WriteBatch;
+use dunlin_protocol::{ViewRequirement, WriteBatch};
 use dunlin_store::layout::{self, ParsedKey};
 
 use crate::harness::*;
@@ -204,6 +206,50 @@ async fn idle_indexer_leaves_a_log_prefix_that_refuses_uploads() {
     let takeover = cluster.environment.run_with_timeout(Duration::from_secs(30), cluster.wait_until_served());
     takeover.await.expect("no successor serves the shards");
     cluster.assert_lines(&index, 10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn shards_serve_views_until_the_replacement_stream_has_a_slot() {
+    for seed in 0..8 {
+        let cluster = Cluster::start(seed, 1, IndexerConfig::default()).await;
+        let (index, prefix) = (create_index(1, 1), list_used_log_prefixes(&cluster).remove(0));
+        cluster.write_documents(&index, &create_lines(0..10)).await;
+        cluster.sleep_seconds(60.0).await;
+        let find_stream = |key: &str| match layout::parse_key(key)? {
+            ParsedKey::Slot { stream, .. } => Some(stream),
+            _ => None,
+        };
+        let old_stream = cluster.list_keys("log-").iter().find_map(|key| find_stream(key));
+        let has_replacement = Arc::new(AtomicBool::new(false));
+        let (backend, refuses_all) = (cluster.get_node(0).backend.clone(), has_replacement.clone());
+        backend.set_upload_rule(move |key, _| {
+            let is_replacement = find_stream(key).is_some_and(|stream| Some(stream) != old_stream);
+            refuses_all.fetch_or(is_replacement, Ordering::Relaxed);
+            let refused_prefix = if refuses_all.load(Ordering::Relaxed) { "log-" } else { &prefix };
+            (!key.starts_with(refused_prefix)).then_some(Duration::ZERO)
+        });
+        let request = create_view_request(&index, ViewRequirement::Acknowledged);
+        for second in 0..90 {
+            let result = cluster.get_node_view(0, &request).await;
+            assert_eq!(result.err(), None, "seed {seed}, second {second}");
+            cluster.sleep_seconds(1.0).await;
+        }
+        assert!(has_replacement.load(Ordering::Relaxed), "seed {seed}");
+
+        backend.set_upload_rule(|_, _| Some(Duration::ZERO));
+        cluster.sleep_seconds(30.0).await;
+        assert!(cluster.get_node_view(0, &request).await.is_ok(), "seed {seed}");
+        cluster.write_documents(&index, &create_lines(10..20)).await;
+        let is_new_slot =
+            |(_, key): &(Method, String)| find_stream(key).is_some_and(|stream| Some(stream) != old_stream);
+        backend.take_requests();
+        cluster.write_documents(&index, &create_lines(20..30)).await;
+        assert!(backend.take_requests().iter().any(is_new_slot), "seed {seed}");
+        cluster.restart_all_nodes().await;
+        cluster.assert_lines(&index, 30).await;
+        cluster.sleep_seconds(900.0).await;
+        assert_eq!(cluster.assert_no_garbage().await.document_count, 30, "seed {seed}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
