@@ -31,5 +31,5 @@ We first suspected a stalled store read after the takeover. The slow-search log 
 ## Not changed
 
 With the leader on the indexer's side (`leader_and_one_of_two_indexers_partition.py`), the election moves the removal to 1.2 to 1.4 s, and 39 of 42 runs took 3.42 to 3.88 s.
-The other three took 4.3 to 5.8 s. They were among the first six, which started together on a busy disk, and their replays took over 1.2 s instead of 0.7 s.
+The other three took 4.3 to 5.8 s. They were among the first six, which started together on a loaded machine with the store on its shared disk, and their replays took over 1.2 s instead of 0.7 s.
 Only the last round of reads looks avoidable there. That needs the searchers to load segments during the lease, which is a new mechanism.
