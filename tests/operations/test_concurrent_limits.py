@@ -96,6 +96,7 @@ def tenants(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Tenants]:
 @contextmanager
 def check_isolation(tenants: Tenants) -> Iterator[None]:
     statuses: Counter[int] = Counter()
+    errors: set[tuple[str, bytes]] = set()
     stop_event = threading.Event()
 
     def send_other_requests() -> None:
@@ -103,8 +104,13 @@ def check_isolation(tenants: Tenants) -> Iterator[None]:
             for node in tenants.nodes:
                 client = tenants.cluster.create_client(node, tenants.other_key)
                 try:
-                    statuses[client.send_request("GET /globex-logs/_search?q=a").status] += 1
-                    statuses[client.send_request("PUT /globex-logs/_doc/1", {"message": "a"}).status] += 1
+                    for response in (
+                        client.send_request("GET /globex-logs/_search?q=a"),
+                        client.send_request("PUT /globex-logs/_doc/1", {"message": "a"}),
+                    ):
+                        statuses[response.status] += 1
+                        if response.status != 200:
+                            errors.add((node.role, response.body[:300]))
                 except OSError:
                     statuses[0] += 1
                 client.connection.close()
@@ -123,7 +129,7 @@ def check_isolation(tenants: Tenants) -> Iterator[None]:
     peaks_mb = {node.role: node.read_peak_memory_mb() for node in tenants.nodes}
     print(f"peaks: {peaks_mb}")
     assert all(peak_mb <= MAX_PEAKS_MB[role] for role, peak_mb in peaks_mb.items()), peaks_mb
-    assert set(statuses) == {200}, statuses
+    assert set(statuses) == {200}, f"{statuses}: {errors}"
 
 
 def split_address(node: Node) -> tuple[str, int]:

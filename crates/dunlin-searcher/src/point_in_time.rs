@@ -21,6 +21,7 @@ use crate::messages::{
 };
 use crate::node::SearcherNode;
 use crate::pinned::{EndCause, HeldPointInTime, PinnedSnapshot, PointInTimeId};
+use crate::routing::{compute_routing_key, compute_tenant};
 use crate::scroll_state::ScrollState;
 use crate::topology::Topology;
 use crate::units::mix_hashes;
@@ -167,7 +168,8 @@ impl SearcherNode {
             is_request_scoped,
         } = request;
         let (number, keep_alive) = (*number, *keep_alive);
-        let _ticket = self.scheduler.admit_search(number, dunlin_scheduler::SearchPriority::FirstHits)?;
+        let tenant_key = compute_tenant(tenant.as_deref(), compute_routing_key(indexes));
+        let _ticket = self.scheduler.admit_search(tenant_key, dunlin_scheduler::SearchPriority::FirstHits)?;
         let mut pinned = PinnedSnapshot {
             indexes: indexes.clone(),
             snapshot: Default::default(),

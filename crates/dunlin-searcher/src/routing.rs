@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dunlin_cluster::UnitKey;
 use dunlin_core::codec::encode_message;
-use dunlin_core::{MonotonicTime, TimeRange};
+use dunlin_core::{MonotonicTime, TimeRange, hash_tenant};
 use dunlin_protocol::IndexMetadata;
 use dunlin_query::{Aggregation, AggregationKind, FieldQuery, Predicate, Query, RequestKind, SearchRequest};
 use dunlin_schema::FieldKinds;
@@ -18,6 +18,11 @@ use crate::units::{find_unit, hash_index, mix_hashes};
 
 pub(crate) fn compute_routing_key(indexes: &[Arc<IndexMetadata>]) -> u64 {
     indexes.iter().fold(0, |key, index| key.wrapping_add(hash_index(index.uuid)))
+}
+
+/// The scheduler's tenant. Requests without an API key count as one tenant for each set of indexes.
+pub(crate) fn compute_tenant(key_id: Option<&str>, routing_key: u64) -> u64 {
+    key_id.map_or(routing_key, hash_tenant)
 }
 
 pub(crate) fn hash_message(message: &impl Serialize) -> u64 {

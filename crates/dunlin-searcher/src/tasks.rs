@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cluster::Role;
-use dunlin_core::{Error, ErrorKind, NodeId, Result, Timestamp, format_error, hash_tenant};
+use dunlin_core::{Error, ErrorKind, NodeId, Result, Timestamp, format_error};
 use dunlin_protocol::declare_rpc;
 use dunlin_scheduler::{FIXED_COST, SearchPriority, Ticket, TimeoutLimit};
 use dunlin_views::Resolved;
@@ -18,7 +18,7 @@ use crate::messages::{RootRequest, RootResponse, RootTarget};
 use crate::node::SearcherNode;
 use crate::peers::Peers;
 use crate::peers::Reply;
-use crate::routing::{compute_routing_key, compute_search_id, compute_time_range};
+use crate::routing::{compute_routing_key, compute_search_id, compute_tenant, compute_time_range};
 use crate::running::SearchTask;
 use crate::task_listing::{MAX_LISTED_TASK_COUNT, TaskDescription, TasksRequest, generate_task_number};
 use crate::units::compute_shard_unit;
@@ -126,7 +126,7 @@ impl SearcherNode {
             own_unit
         });
         let routing_key = compute_routing_key(&indexes);
-        let tenant = options.tenant.as_deref().map_or(routing_key, hash_tenant);
+        let tenant = compute_tenant(options.tenant.as_deref(), routing_key);
         let search_id =
             compute_search_id(&indexes, &call.request, options, self.environment.get_monotonic_time());
         let start_time = compute_time_range(&call.request, &indexes[..indexes.len().min(1)], &[]).start;

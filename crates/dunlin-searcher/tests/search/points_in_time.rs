@@ -272,6 +272,31 @@ async fn uses_newer_searchers_and_reserves_capacity_for_other_tenants() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn openings_of_one_tenant_leave_room_for_the_searches_of_another() {
+    let mut config = SearcherConfig::default();
+    config.scheduler.max_admitted_searches = 16;
+    let mut cluster = TestCluster::start(1, config).await;
+    let index = create_index(1, &[1]);
+    cluster.add_segment(&index, 1, 70, Residence::StoreOnly).await;
+    cluster.owner.lock().view_delay = Duration::from_secs(1);
+    let create_options =
+        |tenant: &str| SearchOptions { tenant: Some(tenant.to_owned()), ..Default::default() };
+    let openings = (0..32).map(|_| {
+        cluster.client.open_point_in_time(create_call(&[&index]).target, create_options("first"), KEEP_ALIVE)
+    });
+    let search = async {
+        cluster.sleep_millis(100).await;
+        cluster
+            .client
+            .search(SearchCall { options: create_options("second"), ..create_call(&[&index]) })
+            .await
+    };
+    let (openings, search) = futures::join!(futures::future::join_all(openings), search);
+    assert_eq!(search.err(), None);
+    assert_eq!(openings.iter().flatten().count(), 8);
+}
+
+#[tokio::test(start_paused = true)]
 async fn value_that_a_holder_missed_is_unavailable_until_it_is_copied() {
     let mut cluster = TestCluster::start(2, SearcherConfig::default()).await;
     let (id, key) =
