@@ -136,14 +136,16 @@ pub(crate) enum Mutation {
     PutPolicy(Arc<LifecyclePolicy>),
     DeletePolicy(String),
     PutResources(Vec<ResourceWrite>),
-    DeleteResource {
+    DeleteResources {
         namespace: String,
-        key: String,
+        keys: Vec<String>,
+        /// Applied in the same transaction.
+        writes: Vec<ResourceWrite>,
     },
 }
 
 /// The namespace, the key, the new value, and the condition on the stored value.
-pub(crate) type ResourceWrite = (String, String, Bytes, ResourceCondition);
+pub type ResourceWrite = (String, String, Bytes, ResourceCondition);
 
 declare_rpc!(201, MutationRequest => (), is_change = true);
 

@@ -30,7 +30,7 @@ pub(crate) async fn serve_creation(request: &Request<'_>) -> Result<Reply> {
             "the cluster would exceed its limit of {MAX_PIPELINE_COUNT} pipelines or {MAX_TOTAL_BYTES} bytes of them"
         ));
     }
-    request.record_pipeline_change(Some((name, source.to_vec().into()))).await?;
+    request.put_pipeline(name, source.to_vec().into()).await?;
     Ok(Reply::create_acknowledgement())
 }
 
@@ -58,8 +58,8 @@ pub(crate) async fn serve_deletion(request: &Request<'_>) -> Result<Reply> {
             .map(|(name, _)| name)
             .filter(|name| matches_name_list(patterns, name))
             .collect(),
-        false => Vec::from_iter(patterns.split(',')),
+        false => patterns.split(',').collect(),
     };
-    request.delete_pipelines(&names).await?;
+    request.delete_pipelines(names).await?;
     Ok(Reply::create_acknowledgement())
 }

@@ -1,13 +1,14 @@
 //! Pipelines are resources of the catalog. See `journal/pipeline-consistency.md`.
 //!
-//! Invariants: a change is acknowledged only after it has replaced the generation. A request uses a node's copy only
+//! Invariants: a change replaces the generation in the same transaction. A request uses a node's copy only
 //! after a confirmed read of that generation which started after the request did.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use dunlin_catalog::ResourceCondition;
+use dunlin_catalog::{ResourceCondition, ResourceWrite};
 use dunlin_core::limits::WRITE_TIMEOUT;
 use dunlin_core::{Result, format_error};
 use dunlin_pipeline::PipelineSet;
@@ -31,6 +32,10 @@ struct PipelineCopy {
     generation: Option<Bytes>,
     /// Of the latest successful check, from 1.
     check_number: u64,
+}
+
+fn create_write(key: &str, value: Bytes) -> ResourceWrite {
+    (NAMESPACE.to_owned(), key.to_owned(), value, ResourceCondition::None)
 }
 
 impl Request<'_> {
@@ -58,22 +63,22 @@ impl Request<'_> {
         result.unwrap_or_else(|| Err(format_error!(Unavailable, "the catalog did not answer")))
     }
 
-    /// Replaces the generation, and stores `pipeline`, a name and its JSON, in the same transaction.
-    pub(super) async fn record_pipeline_change(&self, pipeline: Option<(&str, Bytes)>) -> Result<()> {
-        let generation = Bytes::from_iter(self.api.environment.generate_random_u64().to_le_bytes());
-        let resources = pipeline.into_iter().chain([(GENERATION_KEY, generation)]);
-        let writes = resources
-            .map(|(key, value)| (NAMESPACE.to_owned(), key.to_owned(), value, ResourceCondition::None));
-        self.get_catalog()?.put_resources(writes.collect()).await
+    fn create_generation_write(&self) -> ResourceWrite {
+        create_write(
+            GENERATION_KEY,
+            Bytes::from_iter(self.api.environment.generate_random_u64().to_le_bytes()),
+        )
     }
 
-    /// Also replaces the generation after a failure, so that a repeated request completes an interrupted one.
-    pub(super) async fn delete_pipelines(&self, names: &[&str]) -> Result<()> {
-        let catalog = self.get_catalog()?;
-        let results =
-            futures::future::join_all(names.iter().map(|name| catalog.delete_resource(NAMESPACE, name)))
-                .await;
-        self.record_pipeline_change(None).await?;
-        results.into_iter().collect()
+    pub(super) async fn put_pipeline(&self, name: &str, source: Bytes) -> Result<()> {
+        self.get_catalog()?
+            .put_resources(vec![create_write(name, source), self.create_generation_write()])
+            .await
+    }
+
+    /// Deletes all of `names`, or none if one is missing.
+    pub(super) async fn delete_pipelines(&self, names: BTreeSet<&str>) -> Result<()> {
+        let keys = names.into_iter().map(str::to_owned).collect();
+        self.get_catalog()?.delete_resources(NAMESPACE, keys, vec![self.create_generation_write()]).await
     }
 }

@@ -231,7 +231,16 @@ impl CatalogClient {
 
     /// Fails with `NotFound`.
     pub async fn delete_resource(&self, namespace: &str, key: &str) -> Result<()> {
-        self.send_mutation(Mutation::DeleteResource { namespace: namespace.to_owned(), key: key.to_owned() })
-            .await
+        self.delete_resources(namespace, vec![key.to_owned()], Vec::new()).await
+    }
+
+    /// Deletes `keys` and applies `writes`. If a key is missing, it fails with `NotFound` and changes nothing.
+    pub async fn delete_resources(
+        &self,
+        namespace: &str,
+        keys: Vec<String>,
+        writes: Vec<ResourceWrite>,
+    ) -> Result<()> {
+        self.send_mutation(Mutation::DeleteResources { namespace: namespace.to_owned(), keys, writes }).await
     }
 }

@@ -140,7 +140,7 @@ mod tests {
             Some(value) => {
                 Mutation::PutResources(vec![(namespace, key, value.into(), ResourceCondition::None)])
             }
-            None => Mutation::DeleteResource { namespace, key },
+            None => Mutation::DeleteResources { namespace, keys: vec![key], writes: Vec::new() },
         };
         let decide = |working: &mut WorkingState| {
             working.run_transaction(&Environment::create_seeded(1), &Default::default(), |transaction| {

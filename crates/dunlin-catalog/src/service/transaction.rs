@@ -13,7 +13,7 @@ use super::placement::IndexPlacer;
 use super::quota::{QuotaChecker, check_definition_bytes, check_definition_growth};
 use super::state::CatalogState;
 use crate::limits::MAX_SETTING_UPDATE_COUNT;
-use crate::messages::Mutation;
+use crate::messages::{Mutation, ResourceWrite};
 use crate::records::*;
 use crate::{IndexQuota, TemplateKind};
 
@@ -249,18 +249,22 @@ impl Transaction<'_> {
             Mutation::DeleteTemplates { kind, pattern } => self.delete_templates(*kind, pattern),
             Mutation::PutPolicy(policy) => self.put_policy(policy),
             Mutation::DeletePolicy(name) => self.delete_policy(name),
-            Mutation::PutResources(writes) => {
-                writes.iter().try_for_each(|(namespace, key, value, condition)| {
-                    self.put_resource(namespace, key, value, condition)
-                })
-            }
-            Mutation::DeleteResource { namespace, key } => {
-                if !self.get_state().resources.contains_key(&(namespace.clone(), key.clone())) {
-                    return Err(format_error!(NotFound, "[{key}] does not exist in [{namespace}]"));
+            Mutation::PutResources(writes) => self.put_resources(writes),
+            Mutation::DeleteResources { namespace, keys, writes } => {
+                for key in keys {
+                    if !self.get_state().resources.contains_key(&(namespace.clone(), key.clone())) {
+                        return Err(format_error!(NotFound, "[{key}] does not exist in [{namespace}]"));
+                    }
+                    self.set_entry(EntryKey::Resource(namespace.clone(), key.clone()), None);
                 }
-                self.set_entry(EntryKey::Resource(namespace.clone(), key.clone()), None);
-                Ok(())
+                self.put_resources(writes)
             }
         }
+    }
+
+    fn put_resources(&mut self, writes: &[ResourceWrite]) -> Result<()> {
+        writes.iter().try_for_each(|(namespace, key, value, condition)| {
+            self.put_resource(namespace, key, value, condition)
+        })
     }
 }
