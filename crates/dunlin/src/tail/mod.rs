@@ -35,10 +35,10 @@ const FIRST_SCAN_PAGE_SIZE: usize = 500;
 /// The most lines of consecutive buckets that one search reads together.
 const MAX_BATCH_LINE_COUNT: u64 = 1_000;
 const BUCKET_MILLISECONDS: i64 = 5_000;
-/// With a line in every bucket, they span 69 hours.
+/// Of past buckets. With a line in each, they span 69 hours.
 const MAX_BUCKET_COUNT: usize = 50_000;
-/// Below the limit on a response's buckets. It exceeds `MAX_BUCKET_COUNT`, so a full response moves the start
-/// forward, and the next poll gets later buckets.
+/// Below the limit on a response's buckets. It exceeds `MAX_BUCKET_COUNT`, so a response that is full of past
+/// buckets moves the start forward, and the next poll gets later buckets.
 const MAX_POLL_BUCKET_COUNT: usize = 60_000;
 /// A `_doc` value holds the shard above this many bits of sequence number.
 const SEQUENCE_BITS: u32 = 42;
@@ -345,7 +345,9 @@ pub async fn run_tail(arguments: TailArguments) -> Result<()> {
             buckets.entry(*key).or_default();
         }
         // Computed before the reads: a bucket that this poll evicts cannot print a line that arrives during it.
-        let next_evicted_key = buckets.keys().nth_back(MAX_BUCKET_COUNT).copied().or(evicted_key);
+        // Future buckets do not count, since they would move the start past the lines that arrive on time.
+        let mut past_keys = buckets.range(..=jiff::Timestamp::now().as_millisecond()).map(|(key, _)| *key);
+        let next_evicted_key = past_keys.nth_back(MAX_BUCKET_COUNT).or(evicted_key);
         for keys in batch_changed_buckets(counts, &buckets) {
             if let [first_key, .., last_key] = keys[..] {
                 let mut request = create_bucket_request(selection, start_milliseconds, first_key, last_key);

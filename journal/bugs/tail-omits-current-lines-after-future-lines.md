@@ -1,0 +1,7 @@
+# `dunlin tail` printed no current line beside many future ones
+
+- **Found by** an independent model's test, with 70 hours of lines from a host whose clock was a year ahead.
+- **Cause.** It keeps the newest 50,000 buckets of 5 s, so its start moved into next year.
+- **Fix.** Only past buckets count for that limit.
+- **Cost.** A poll reads the oldest 60,000 buckets, so future lines beyond them are printed only once the start has moved far enough.
+- **Test.** `tail_omits_current_lines_after_future_lines.py`.
