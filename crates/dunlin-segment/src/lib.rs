@@ -49,7 +49,8 @@ pub use column::{
 pub use directory::{DirectoryKey, DirectoryWriter, SegmentKeys, decode_directory_buckets};
 pub use document::field_paths::visit_field_paths;
 pub use document::{
-    has_day_suffix, parse_timestamp, starts_like_date, validate_document, validate_document_with_format,
+    has_day_suffix, parse_timestamp, parse_timestamp_spelling, starts_like_date, validate_document,
+    validate_document_with_format,
 };
 pub use dunlin_json::{parse_large_integer_part, scan_string, unescape_string};
 pub use filter::{FilterProbe, hash_client_id, remove_repeated_hashes};

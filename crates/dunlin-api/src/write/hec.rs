@@ -226,7 +226,7 @@ fn parse_event_time(json_text: &str) -> Option<jiff::Timestamp> {
     let text = read_value_text(&mut DocumentCursor::from_text(json_text));
     let nanoseconds = match text.parse::<f64>() {
         Ok(seconds) if seconds.abs() < MIN_DETECTED_SECONDS => Some((seconds * 1e6).round() as i128 * 1_000),
-        _ => dunlin_segment::parse_timestamp(&text).map(convert_to_nanoseconds),
+        _ => dunlin_segment::parse_timestamp_spelling(&text).map(convert_to_nanoseconds),
     };
     jiff::Timestamp::from_nanosecond(nanoseconds?).ok()
 }

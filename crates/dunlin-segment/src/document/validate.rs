@@ -230,6 +230,13 @@ fn parse_timestamp_array(elements: &[u8], format: Option<&DateFormat>) -> Result
     parse_timestamp_value(elements, format)
 }
 
+/// Reads every spelling that `@timestamp` may have without a declared format.
+pub fn parse_timestamp_spelling(text: &str) -> Option<Timestamp> {
+    // Access logs put the time in brackets.
+    let text = text.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')).unwrap_or(text);
+    parse_timestamp(text).or_else(|| parse_log_timestamp(text))
+}
+
 fn parse_timestamp_value(value: &[u8], format: Option<&DateFormat>) -> Result<Option<Timestamp>> {
     let (content, common_timestamp) = match value {
         b"null" | b"" => return Ok(None),
@@ -246,11 +253,7 @@ fn parse_timestamp_value(value: &[u8], format: Option<&DateFormat>) -> Result<Op
         // `parse_date` saturates.
         Some(Timestamp::MIN | Timestamp::MAX) => None,
         Some(timestamp) => Some(timestamp),
-        None => common_timestamp.or_else(|| {
-            // Access logs put the time in brackets.
-            let text = text.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')).unwrap_or(text);
-            parse_timestamp(text).or_else(|| parse_log_timestamp(text))
-        }),
+        None => common_timestamp.or_else(|| parse_timestamp_spelling(text)),
     };
     timestamp.map(Some).ok_or_else(|| {
         format_error!(
