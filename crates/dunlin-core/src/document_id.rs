@@ -5,6 +5,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::limits::MAX_SHARD_COUNT;
 use crate::{Epoch, IndexUuid, SequenceNumber, ShardId, Timestamp};
 
 /// The id under which a row is stored.
@@ -61,8 +62,10 @@ impl GeneratedId {
             return None;
         }
         let read_integer = |bytes: &[u8]| bytes.iter().fold(0, |value, &byte| value << 8 | u64::from(byte));
-        Some(Self {
-            shard: ShardId(read_integer(&bytes[..2]) as u16),
+        // One in 2^32 client ids passes the checksum. Only those that start with `A` or `B` name a possible shard.
+        let shard = read_integer(&bytes[..2]) as u16;
+        (usize::from(shard) < MAX_SHARD_COUNT).then(|| Self {
+            shard: ShardId(shard),
             epoch: Epoch(read_integer(&bytes[2..6]) as u32),
             sequence: SequenceNumber(read_integer(&bytes[6..12])),
             timestamp: read_integer(&bytes[12..20]) as Timestamp,
@@ -90,5 +93,26 @@ mod tests {
         assert_eq!(GeneratedId::decode(&text, IndexUuid(1)), Some(id));
         assert_eq!(GeneratedId::decode(&text, IndexUuid(2)), None);
         assert_eq!(GeneratedId::decode("order-17", IndexUuid(1)), None);
+    }
+
+    fn decode_with_valid_checksum(prefix: &str) -> Option<GeneratedId> {
+        let mut bytes = URL_SAFE_NO_PAD.decode(format!("{prefix:0<32}")).unwrap();
+        let checksum = compute_checksum(&bytes[..20], IndexUuid(1));
+        bytes[20..].copy_from_slice(&checksum);
+        GeneratedId::decode(&URL_SAFE_NO_PAD.encode(bytes), IndexUuid(1))
+    }
+
+    #[test]
+    fn hexadecimal_id_with_a_valid_checksum_is_a_client_id() {
+        for digit in "0123456789abcdefCDEF".chars() {
+            assert_eq!(decode_with_valid_checksum(&digit.to_string()), None, "{digit}");
+        }
+    }
+
+    /// Expected failure: a client id that starts with `A` or `B` names a possible shard.
+    #[test]
+    #[should_panic(expected = "a client id was taken for a generated one")]
+    fn upper_case_id_with_a_valid_checksum_is_a_client_id() {
+        assert!(decode_with_valid_checksum("A1").is_none(), "a client id was taken for a generated one");
     }
 }
