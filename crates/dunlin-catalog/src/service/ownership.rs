@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use dunlin_cluster::Membership;
+use dunlin_core::limits::VIEW_TIMEOUT;
 use dunlin_core::{CpuPriority, Environment, Error, HashSet, IndexUuid, MonotonicTime, Result, format_error};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -65,6 +66,8 @@ struct Writer {
     working: WorkingState,
     started_batch_count: u64,
     durable_batch_count: u64,
+    /// By the number of a batch that is not durable, the earliest deadline of the requests that it decides.
+    decision_deadlines: BTreeMap<u64, MonotonicTime>,
     is_ended: bool,
 }
 
@@ -104,6 +107,7 @@ impl Ownership {
                 working,
                 started_batch_count: 0,
                 durable_batch_count: 0,
+                decision_deadlines: BTreeMap::new(),
                 is_ended: false,
             }),
             durable_state: RwLock::new(Arc::new(state)),
@@ -120,8 +124,21 @@ impl Ownership {
         self.batch_written.notify_waiters();
     }
 
+    /// Also waits until each decision whose deadline has passed is durable. Its sender may have reported a failure, so it
+    /// is ordered before the caller's request.
     pub async fn confirm_ownership(&self) -> Result<()> {
-        self.shard.confirm_ownership().await.map_err(create_ownership_error)
+        let batch_count = {
+            let (writer, now) = (self.writer.lock(), self.environment.get_monotonic_time());
+            let expired_batch = writer.decision_deadlines.iter().rfind(|(_, deadline)| **deadline <= now);
+            expired_batch.map(|(number, _)| *number)
+        };
+        self.shard.confirm_ownership().await.map_err(create_ownership_error)?;
+        let Some(batch_count) = batch_count else { return Ok(()) };
+        let write = self.wait_until(|| self.writer.lock().durable_batch_count >= batch_count);
+        let result = self.environment.run_with_timeout(VIEW_TIMEOUT, write).await;
+        result.and_then(Result::ok).ok_or_else(|| {
+            format_error!(Unavailable, "the object store has not confirmed an earlier change of the catalog")
+        })
     }
 
     pub async fn confirm_lease(&self) -> Result<()> {
@@ -233,7 +250,7 @@ impl Ownership {
     }
 
     /// Runs `action`, and returns once the state that it saw and left is durable.
-    async fn change_state<T>(&self, action: impl FnOnce(&mut WorkingState) -> T) -> Result<T> {
+    async fn change_state<T>(&self, action: impl FnOnce(&mut Writer) -> T) -> Result<T> {
         let (output, batch_count) = {
             let mut writer = self.writer.lock();
             if writer.working.queued_changes.len() >= MAX_QUEUED_CHANGE_COUNT {
@@ -242,7 +259,7 @@ impl Ownership {
                     "over {MAX_QUEUED_CHANGE_COUNT} catalog changes are waiting to be written"
                 ));
             }
-            let output = action(&mut writer.working);
+            let output = action(&mut writer);
             (output, writer.started_batch_count + u64::from(!writer.working.queued_changes.is_empty()))
         };
         self.changes_queued.notify_one();
@@ -264,7 +281,7 @@ impl Ownership {
         deadline: MonotonicTime,
         decide: impl FnOnce(&mut WorkingState, MonotonicTime) -> Result<T>,
     ) -> Result<T> {
-        let change = |working: &mut WorkingState| {
+        let change = |Writer { working, started_batch_count, decision_deadlines, .. }: &mut Writer| {
             let now = self.environment.get_monotonic_time();
             if now >= deadline {
                 return Err(format_error!(Unavailable, "the catalog could not apply the change in time"));
@@ -273,6 +290,8 @@ impl Ownership {
             // No reply may rest on the lease, since a deposed owner could decide it on outdated
             // state. Removing a key that never exists makes the reply wait for a write.
             working.queued_changes.insert(EntryKey::Request(u64::MAX), None);
+            let earliest_deadline = decision_deadlines.entry(*started_batch_count + 1).or_insert(deadline);
+            *earliest_deadline = deadline.min(*earliest_deadline);
             result
         };
         self.change_state(change).await?
@@ -478,7 +497,9 @@ impl Ownership {
             self.update_durable_state(|state| {
                 changes.into_iter().for_each(|(key, entry)| drop(state.apply_change(key, entry)))
             });
-            self.writer.lock().durable_batch_count += 1;
+            let writer = &mut *self.writer.lock();
+            writer.durable_batch_count += 1;
+            writer.decision_deadlines.remove(&writer.durable_batch_count);
         }
         self.batch_written.notify_waiters();
     }
@@ -561,7 +582,7 @@ impl Ownership {
                 }
                 Ok(())
             };
-            self.change_state(|working| self.run_transaction(working, settle_indexes)).await??;
+            self.change_state(|writer| self.run_transaction(&mut writer.working, settle_indexes)).await??;
             error.map_or(Ok(()), Err)
         };
         if let Err(error) = delivery.await {
@@ -654,8 +675,9 @@ mod tests {
         let mut long_read = pin!(ownership.clone().read_state_on_cpu_pool(1, |_| Ok(())));
         assert!(long_read.as_mut().now_or_never().is_none());
 
-        let mut change =
-            pin!(ownership.change_state(|working| working.queued_changes.insert(EntryKey::Request(0), None)));
+        let mut change = pin!(
+            ownership.change_state(|writer| writer.working.queued_changes.insert(EntryKey::Request(0), None))
+        );
         assert!(change.as_mut().now_or_never().is_none());
         assert!(ownership.write_batches(StagedNames::default()).now_or_never().is_none());
         assert!(matches!(change.now_or_never(), Some(Ok(_))));
@@ -677,8 +699,9 @@ mod tests {
         assert!(long_read.as_mut().now_or_never().is_none());
         start_receiver.await.unwrap();
 
-        let mut change =
-            pin!(ownership.change_state(|working| working.queued_changes.insert(EntryKey::Request(0), None)));
+        let mut change = pin!(
+            ownership.change_state(|writer| writer.working.queued_changes.insert(EntryKey::Request(0), None))
+        );
         let mut batch_writer = pin!(ownership.write_batches(StagedNames::default()));
         assert!(change.as_mut().now_or_never().is_none());
         assert!(batch_writer.as_mut().now_or_never().is_none());
