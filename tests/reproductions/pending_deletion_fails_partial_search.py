@@ -5,6 +5,8 @@ The control has the same network fault without the deletion. Needs root and nft,
 loopback.
 """
 
+import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from history_support import FaultCluster
@@ -13,16 +15,26 @@ from script_support import run_script
 
 
 def check_behaviour(is_control: bool) -> tuple[Any, Any]:
-    with FaultCluster(indexer_count=2, role_arguments={"coordinator": ["--shards-per-indexer=2"]}) as cluster:
+    with FaultCluster(indexer_count=3, role_arguments={"coordinator": ["--shards-per-indexer=2"]}) as cluster:
         port = cluster.list_running_nodes("searcher")[0].port
-        require_success(port, "PUT", "/logs-old", {"settings": {"number_of_shards": 3}})
+        require_success(port, "PUT", "/logs-old", {"settings": {"number_of_shards": 5}})
         index_documents(port, "logs-old", {number: {"message": "old"} for number in range(40)})
         index_documents(port, "logs-new", {1: {"message": "new"}})
         catalog_address = require_success(port, "GET", "/_cat/owners?format=json")[0]["node"]
         indexers = cluster.list_running_nodes("indexer")
-        source, target = sorted(indexers, key=lambda node: not catalog_address.endswith(f":{node.port}"))
-        cluster.cut_links([(source, target)], "reject with tcp reset")
-        if not is_control and send_http(port, "DELETE", "/logs-old", timeout=4).status == 200:
+        source, target, delayed_target = sorted(
+            indexers, key=lambda node: not catalog_address.endswith(f":{node.port}")
+        )
+        # `target` must log the deletion's intent, but not the deletion, which waits for `delayed_target`'s intent.
+        table = cluster.cut_links([(source, delayed_target)], "reject with tcp reset")
+        with ThreadPoolExecutor(1) as executor:
+            deletion = executor.submit(
+                send_http, port, "HEAD" if is_control else "DELETE", "/logs-old", timeout=6
+            )
+            time.sleep(2)
+            cluster.cut_links([(source, target)], "reject with tcp reset")
+            cluster.restore_links(table)
+        if not is_control and deletion.result().status == 200:
             raise RuntimeError("the deletion did not need the blocked connection")
         response = send_http(
             port, "GET", "/logs-*/_search?q=new&timeout=1s&allow_partial_search_results=true"

@@ -1,4 +1,4 @@
-"""A write that is acknowledged after an index was reported as deleted is not lost.
+"""A write that is acknowledged after the response to its index's deletion is not lost.
 
 Trigger: the catalog's owner cannot connect to the owner of the index's shard. `DELETE /logs` times out
 with 503, and is retried. A write then goes through a node that has the old entry cached. The control has
@@ -33,7 +33,7 @@ def run_test(has_fault: bool) -> tuple[bool, int]:
         if table:
             cluster.restore_links(table)
         time.sleep(15)
-        is_promised = statuses[1] in (200, 404) and write.status == 201
+        is_promised = write.status == 201
         return is_promised, send_until_answered(writer_port, "GET", "/logs/_doc/new").status
 
 

@@ -13,7 +13,7 @@ mod types;
 
 pub use client::{CachedAnswer, CatalogClient, STALE_READ_INTERVAL};
 pub use lifecycle::{parse_policy_retention, round_up_to_seconds, validate_lifecycle_policy};
-pub use messages::{ListShardsRequest, RedeliveryRequest, ResourceWrite};
+pub use messages::{ListDeletionsRequest, ListShardsRequest, RedeliveryRequest, ResourceWrite};
 pub use names::{matches_name_patterns, repair_index_name, validate_alias_name, validate_index_name};
 pub use records::{StoredIndex, decode_stored_index, is_obsolete_entry};
 pub use service::retention::INTERNAL_SETTING_KEYS;

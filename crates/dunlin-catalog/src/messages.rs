@@ -206,6 +206,12 @@ pub struct ListShardsRequest(pub Vec<IndexUuid>);
 
 declare_rpc!(222, ListShardsRequest => Vec<Option<(u64, Vec<dunlin_core::ShardId>)>>);
 
+/// Asks which of these indexes are being deleted. It is as confirmed as a [`ConfirmedRead`].
+#[derive(Serialize, Deserialize)]
+pub struct ListDeletionsRequest(pub Vec<IndexUuid>);
+
+declare_rpc!(223, ListDeletionsRequest => Vec<IndexUuid>);
+
 /// Asks a searcher for the index of this exact name, and whether it is a data stream. The answer may be stale.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CachedIndexRequest(pub String);

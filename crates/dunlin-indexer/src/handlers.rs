@@ -7,10 +7,10 @@ use dunlin_cluster::RpcServer;
 use dunlin_core::{MonotonicTime, Result, SegmentId, format_error};
 use dunlin_protocol::{
     BatchOutcomesRequest, BatchProgressRequest, ChangeIndexesRequest, CheckAdmissionRequest,
-    CheckDirectoryRequest, Compressed, ExchangeKindsRequest, ExpungeDeletesRequest, GetRequest, IndexView,
-    ListDirectoriesRequest, ReadChunksRequest, ReadLeaseRequest, ReadRowsRequest, RefreshRequest,
-    RenewLeaseRequest, Rpc, SetViewRequest, SetViewResponse, ShardStatusRequest, ViewRequest, ViewResponse,
-    WriteBatch,
+    CheckDirectoryRequest, Compressed, DeletionIntentRequest, ExchangeKindsRequest, ExpungeDeletesRequest,
+    GetRequest, IndexView, ListDirectoriesRequest, ReadChunksRequest, ReadLeaseRequest, ReadRowsRequest,
+    RefreshRequest, RenewLeaseRequest, Rpc, SetViewRequest, SetViewResponse, ShardStatusRequest, ViewRequest,
+    ViewResponse, WriteBatch,
 };
 use futures::future::join_all;
 
@@ -98,6 +98,13 @@ pub(crate) fn register_handlers(node: &Arc<Node>, server: &RpcServer) {
         shard.record_detected_dates(&request.changes).await?;
         shard.change_indexes(request).await
     });
+    register_handler_with_deadline(
+        node,
+        server,
+        |node, request: DeletionIntentRequest, deadline| async move {
+            node.wait_for_shard(request.shard).await?.log_deletion_intents(&request.indexes, deadline).await
+        },
+    );
     register_handler(node, server, |node, request: ExchangeKindsRequest| async move {
         node.wait_for_shard(request.shard).await?.answer_exchange(&request).await
     });

@@ -71,6 +71,16 @@ pub enum IndexChange {
 
 declare_rpc!(110, ChangeIndexesRequest => ());
 
+/// From the catalog to a shard owner, before it decides to delete `indexes`. Idempotent; answered once it is durable.
+/// After the call's deadline, the shard asks the catalog for that decision before it logs a write to one of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeletionIntentRequest {
+    pub shard: ShardId,
+    pub indexes: Vec<IndexUuid>,
+}
+
+declare_rpc!(118, DeletionIntentRequest => ());
+
 /// From another shard of the same indexes. The owner adopts the decided kinds of those paths that it has too. Idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExchangeKindsRequest {

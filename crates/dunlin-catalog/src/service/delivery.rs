@@ -3,14 +3,14 @@
 //! Invariant: a request has at most `MAX_REQUEST_MAPPING_BYTES` of mappings, or one mapping, so every change that the
 //! catalog accepted fits in a message. The mappings of all requests in flight have a limit too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use dunlin_cluster::Membership;
 use dunlin_core::codec::measure_message;
-use dunlin_core::{Environment, Error, HashSet, IndexUuid, Result, ShardId};
-use dunlin_protocol::{ChangeIndexesRequest, IndexChange};
+use dunlin_core::{Environment, Error, ErrorKind, HashSet, IndexUuid, MonotonicTime, Result, ShardId};
+use dunlin_protocol::{ChangeIndexesRequest, DeletionIntentRequest, IndexChange};
 use tokio::sync::Semaphore;
 
 use super::state::CatalogState;
@@ -21,6 +21,7 @@ const MAX_REQUEST_MAPPING_BYTES: usize = 2 << 20;
 const MAX_IN_FLIGHT_MAPPING_BYTES: usize = 4 * MAX_DEFINITION_BYTES;
 /// A request with fewer bytes of mappings never waits behind the large ones.
 const UNCOUNTED_MAPPING_BYTES: usize = 4 << 10;
+const MAX_INTENT_INDEX_COUNT: usize = 16_384;
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A request, with the encoded length of its distinct mappings.
@@ -110,6 +111,28 @@ impl ChangeSender {
             first_error.get_or_insert(error);
         }
         (unconfirmed_indexes, first_error)
+    }
+
+    /// Returns once the shard of each of `placements` has logged that its index may be deleted by `deadline`.
+    pub async fn send_deletion_intents(
+        &self,
+        placements: &BTreeSet<(ShardId, IndexUuid)>,
+        deadline: MonotonicTime,
+    ) -> Result<()> {
+        let placements = Vec::from_iter(placements.iter().copied());
+        let shard_groups = placements.chunk_by(|left, right| left.0 == right.0);
+        let calls =
+            shard_groups.flat_map(|group| group.chunks(MAX_INTENT_INDEX_COUNT)).map(|part| async move {
+                let (shard, indexes) = (part[0].0, part.iter().map(|(_, uuid)| *uuid).collect());
+                self.membership
+                    .call_shard_owner(shard, &DeletionIntentRequest { shard, indexes }, deadline)
+                    .await
+            });
+        // The deletion is not decided, so its sender may repeat it.
+        futures::future::try_join_all(Vec::from_iter(calls))
+            .await
+            .map(drop)
+            .map_err(|error| Error { kind: ErrorKind::Unavailable, ..error })
     }
 
     /// Sends one shard's requests in turn. An error comes with the requests that are unconfirmed.

@@ -124,6 +124,13 @@ impl CatalogService {
         service.register_handler(server, |ownership, request, _| async move {
             ownership.redeliver_changes(request).await
         });
+        service.register_handler(server, |ownership, ListDeletionsRequest(mut uuids), _| async move {
+            ownership.confirm_ownership().await?;
+            ownership.read_unconfirmed_state(|state| {
+                uuids.retain(|uuid| state.find_record(*uuid).is_some_and(|record| record.is_deleting));
+                Ok(uuids)
+            })
+        });
         service.register_reader(server, |state, ListShardsRequest(uuids)| {
             let versions = uuids.into_iter().map(|uuid| Some(state.find_record(uuid)?.get_latest_version()));
             Ok(versions

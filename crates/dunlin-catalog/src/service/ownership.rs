@@ -4,13 +4,15 @@
 //! refusal too, waits until all that it was decided on is durable. Only durable changes are sent to shards, so a
 //! version number never denotes two contents, and a successor resumes from the same records.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use dunlin_cluster::Membership;
 use dunlin_core::limits::VIEW_TIMEOUT;
-use dunlin_core::{CpuPriority, Environment, Error, HashSet, IndexUuid, MonotonicTime, Result, format_error};
+use dunlin_core::{
+    CpuPriority, Environment, Error, HashSet, IndexUuid, MonotonicTime, Result, ShardId, format_error,
+};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, RwLock};
@@ -371,10 +373,18 @@ impl Ownership {
         MutationRequest { id, tenant, mut mutation, quota }: MutationRequest,
         deadline: MonotonicTime,
     ) -> Result<()> {
-        // Keeps changes from queueing while the store is down.
-        self.read_state(|_| Ok(())).await?;
+        let placements = list_deleted_placements(&self.writer.lock().working.state, &mutation);
+        // The lease keeps changes from queueing while the store is down.
+        let intents = self.change_sender.send_deletion_intents(&placements, deadline);
+        futures::future::try_join(self.confirm_lease(), intents).await?;
         self.check_growth(&mut mutation).await?;
         let apply_request = |transaction: &mut Transaction| {
+            if !list_deleted_placements(transaction.get_state(), &mutation).is_subset(&placements) {
+                return Err(format_error!(
+                    Unavailable,
+                    "an index was placed on another shard during its deletion"
+                ));
+            }
             transaction.apply_request(id, &mutation, quota.as_ref())?;
             Ok(list_awaited_versions(transaction.get_state(), &mutation))
         };
@@ -595,6 +605,18 @@ impl Ownership {
 
 fn create_ownership_error(cause: Error) -> Error {
     format_error!(Unavailable, "cannot confirm ownership of the catalog: {cause}")
+}
+
+/// Each shard of each index whose deletion `mutation` would begin. They must log its intent before it is decided.
+fn list_deleted_placements(state: &CatalogState, mutation: &Mutation) -> BTreeSet<(ShardId, IndexUuid)> {
+    let Mutation::DeleteIndexes(indexes) = mutation else { return BTreeSet::new() };
+    let records = indexes.iter().filter_map(|uuid| state.find_record(*uuid));
+    records
+        .filter(|record| !record.is_deleting)
+        .flat_map(|record| {
+            record.get_latest_version().shards.iter().map(|&shard| (shard, record.identity.uuid))
+        })
+        .collect()
 }
 
 /// The indexes whose shards must log `mutation` before it is answered, each with the version that includes it.

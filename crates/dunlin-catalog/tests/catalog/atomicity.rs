@@ -97,3 +97,47 @@ async fn last_of_many_removals_applies_to_a_new_index() {
         assert_eq!(fixture.format_resolution("current", ResolveOptions::default()).await, "logs-0");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn deletion_is_decided_only_after_every_shard_has_logged_its_intent() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    let index = client.create_index("logs", create_sharded_definition(2)).await.unwrap();
+    fixture.storage.lock().intent_refusing_shard = Some(index.shards[1]);
+    assert!(client.delete_indexes(vec![index.uuid]).await.unwrap_err().kind.is_transient());
+    let target = client.resolve_write_target("logs", AutoCreate::Never).await.unwrap();
+    assert_eq!(target.metadata.uuid, index.uuid);
+
+    let grow_index = async {
+        fixture.advance_time(LOG_ROUND).await;
+        client.request_growth(&index, index.shards[1]);
+        fixture.advance_time(Duration::from_secs(3)).await;
+        let shards = client.get_index("logs").await.unwrap().shards.clone();
+        fixture.storage.lock().intent_refusing_shard = None;
+        shards
+    };
+    let (deletion, shards) = tokio::join!(client.delete_indexes(vec![index.uuid]), grow_index);
+    deletion.unwrap();
+    assert!(shards.len() > index.shards.len());
+    assert!(shards.iter().all(|&shard| fixture.storage.lock().logged_intents.contains(&(shard, index.uuid))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn confirmed_read_follows_a_change_that_has_failed() {
+    let fixture = Fixture::start().await;
+    let client = fixture.client.with_confirmed_reads(true);
+    fixture.storage.lock().are_writes_failing = true;
+    let read_before_deadline = async {
+        fixture.advance_time(Duration::from_secs(2)).await;
+        client.describe_indexes("*", Default::default()).await.unwrap().len()
+    };
+    let (creation, index_count) =
+        tokio::join!(client.create_index("logs", Default::default()), read_before_deadline);
+    assert_eq!((get_error_kind(creation), index_count), (Some(ErrorKind::OutcomeUnknown), 0));
+    let restore_writes = async {
+        fixture.advance_time(Duration::from_secs(2)).await;
+        fixture.storage.lock().are_writes_failing = false;
+    };
+    let (indexes, ()) = tokio::join!(client.describe_indexes("*", Default::default()), restore_writes);
+    assert_eq!(indexes.unwrap().len(), 1);
+}

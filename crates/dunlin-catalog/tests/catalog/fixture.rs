@@ -10,7 +10,7 @@ use dunlin_catalog::*;
 use dunlin_cluster::{ClusterState, Member, MemberStatus, Membership, MemoryNetwork, Role, RpcServer};
 use dunlin_core::codec::measure_message;
 use dunlin_core::{Environment, NodeId, Result, ShardId, format_error};
-use dunlin_protocol::{ChangeIndexesRequest, IndexChange};
+use dunlin_protocol::{ChangeIndexesRequest, DeletionIntentRequest, IndexChange};
 use parking_lot::Mutex;
 
 pub const LOG_ROUND: Duration = Duration::from_millis(200);
@@ -32,6 +32,11 @@ pub struct Storage {
     pub max_replaced_retentions: Vec<u64>,
     /// It logs no change.
     pub unavailable_shard: Option<ShardId>,
+    pub logged_intents: Vec<(ShardId, dunlin_core::IndexUuid)>,
+    /// It logs no intent of a deletion.
+    pub intent_refusing_shard: Option<ShardId>,
+    /// Fails every write of the catalog, while its ownership is still confirmed.
+    pub are_writes_failing: bool,
     /// It fails each request without changes, with this kind.
     pub failing_retention_check: Option<(ShardId, dunlin_core::ErrorKind)>,
 }
@@ -66,6 +71,9 @@ impl CatalogShard for TestShard {
     async fn write_entries(&self, entries: Vec<(String, Option<Bytes>)>) -> Result<()> {
         self.environment.sleep(LOG_ROUND / 2).await;
         self.check_epoch()?;
+        if self.storage.lock().are_writes_failing {
+            return Err(format_error!(OutcomeUnknown, "the store completes no upload"));
+        }
         {
             let mut storage = self.storage.lock();
             let write_bytes = entries.iter().flat_map(|(_, value)| value).map(Bytes::len).sum();
@@ -111,7 +119,15 @@ impl Fixture {
         for index in 0..3 {
             let server = network.start_server(&environment, &format!("node-{index}:1")).await.unwrap();
             let membership = Membership::create_static(&environment, server.get_client(), NodeId(index));
-            let storage = storage.clone();
+            let (storage, intent_storage) = (storage.clone(), storage.clone());
+            server.register_handler(move |DeletionIntentRequest { shard, indexes }| {
+                let mut storage = intent_storage.lock();
+                if storage.intent_refusing_shard == Some(shard) {
+                    return std::future::ready(Err(format_error!(NotOwner, "the shard is failing over")));
+                }
+                storage.logged_intents.extend(indexes.into_iter().map(|uuid| (shard, uuid)));
+                std::future::ready(Ok(()))
+            });
             server.register_handler(
                 move |ChangeIndexesRequest { shard, changes, max_replaced_retentions }| {
                     let mut storage = storage.lock();

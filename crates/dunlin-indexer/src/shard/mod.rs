@@ -5,6 +5,7 @@
 mod announce;
 mod batch_refresh;
 mod commit;
+mod deletion_intents;
 mod expunge;
 mod first_values;
 mod get;

@@ -134,6 +134,7 @@ impl Shard {
         let log_all = async {
             let mut reservation;
             (reservation, headroom) = admit_batch(self, &batch, &continuations).await?;
+            self.resolve_deletion_intents(&batch, deadline).await?;
             let tombstone_memory =
                 self.reserve_tombstone_memory(batch.tenant, count_tombstone_bytes(&batch, &continuations))?;
             let remainder = reservation.split_off(continuations.iter().map(count_buffered_bytes).sum());
@@ -545,19 +546,23 @@ impl Shard {
         if !self.is_serving() || is_store_unreachable(self) {
             self.check_lease(self.node.get_time())?;
         }
-        let (sequence, position) = {
-            let mut state = self.lock_writable_state()?;
-            let mut record = state.create_record();
-            fill_record(&state, &mut record);
-            let (sequence, reservation) =
-                (record.last_sequence, self.node.uncommitted_bytes.reserve_bytes(0));
-            (
-                sequence,
-                self.append_record(&mut state, record, &Bytes::new(), LogPayload::default(), reservation, 0)?,
-            )
-        };
+        let (sequence, position) = self.append_metadata(&mut *self.lock_writable_state()?, fill_record)?;
         let result = self.node.environment.run_until(deadline, self.log.wait_until_durable(position)).await;
         result.ok_or_else(|| self.create_unconfirmed_error())?.map(|()| sequence)
+    }
+
+    pub(super) fn append_metadata(
+        &self,
+        state: &mut ShardState,
+        fill_record: impl FnOnce(&ShardState, &mut Record),
+    ) -> Result<(SequenceNumber, LogPosition)> {
+        let mut record = state.create_record();
+        fill_record(state, &mut record);
+        let (sequence, reservation) = (record.last_sequence, self.node.uncommitted_bytes.reserve_bytes(0));
+        Ok((
+            sequence,
+            self.append_record(state, record, &Bytes::new(), LogPayload::default(), reservation, 0)?,
+        ))
     }
 
     pub(crate) async fn change_indexes(&self, request: ChangeIndexesRequest) -> Result<()> {

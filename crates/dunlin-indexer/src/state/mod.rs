@@ -5,6 +5,7 @@
 //! again changes nothing but the buffer, which `Index::refreshed_sequence` guards.
 
 pub(crate) mod checkpoint;
+pub(crate) mod deletion_intents;
 pub(crate) mod first_values;
 pub(crate) mod get_memory;
 pub(crate) mod id_filter;
@@ -34,6 +35,7 @@ use dunlin_protocol::{ObjectId, SegmentEntry};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use self::deletion_intents::{DeletionIntent, parse_intent_key};
 use self::first_values::TableWork;
 use self::index::{AppliedRecord, BufferedWrites, Index, LiveSegment};
 use self::tombstones::Tombstones;
@@ -115,6 +117,7 @@ pub(crate) struct ShardState {
     /// The indexes whose segments changed since a merge was last considered.
     pub merge_candidates: IndexQueue,
     pub deleted_indexes: HashSet<IndexUuid>,
+    deletion_intents: HashMap<IndexUuid, DeletionIntent>,
     /// Deletions of indexes, and expiries of segments, that take effect in views at these sequence numbers.
     invisible_deletions: Vec<(SequenceNumber, IndexUuid)>,
     invisible_expiries: VecDeque<(SequenceNumber, IndexUuid, SegmentId)>,
@@ -170,6 +173,7 @@ impl ShardState {
             large_buffer_indexes: BTreeSet::new(),
             merge_candidates: IndexQueue::default(),
             deleted_indexes: HashSet::default(),
+            deletion_intents: HashMap::default(),
             invisible_deletions: Vec::new(),
             invisible_expiries: VecDeque::new(),
             unmatched_expiries: HashSet::default(),
@@ -254,9 +258,10 @@ impl ShardState {
             (Key::Sender(sender), Value::Sender(batches)) => {
                 drop(self.senders.insert(*sender, (batches.clone(), now)))
             }
-            (Key::Catalog(key), Value::Catalog(bytes)) => {
-                drop(self.catalog.insert(key.clone(), bytes.clone()))
-            }
+            (Key::Catalog(key), Value::Catalog(bytes)) => match parse_intent_key(key) {
+                Some(uuid) => self.apply_deletion_intent(uuid, now),
+                None => drop(self.catalog.insert(key.clone(), bytes.clone())),
+            },
             (&Key::ExpungeTime(uuid, id), &Value::ExpungeTime(time)) => {
                 self.expunge_times.insert((uuid, id), time);
             }
@@ -274,7 +279,10 @@ impl ShardState {
                 Some(Value::Index(self.get_writable_index(*uuid).map(|index| index.settings.clone())))
             }
             Key::Sender(sender) => Some(Value::Sender(self.senders.get(sender)?.0.clone())),
-            Key::Catalog(key) => self.catalog.get(key).cloned().map(Value::Catalog),
+            Key::Catalog(key) => match parse_intent_key(key) {
+                Some(uuid) => self.deletion_intents.get(&uuid).map(|_| Value::Catalog(Bytes::new())),
+                None => self.catalog.get(key).cloned().map(Value::Catalog),
+            },
             Key::DeferredDeletes(uuid) => {
                 let rows = &self.get_writable_index(*uuid)?.deferred_deletes;
                 (!rows.is_empty()).then(|| Value::DeferredDeletes(rows.clone()))
@@ -369,6 +377,10 @@ impl ShardState {
         }
         for (key, value) in record.catalog_changes {
             self.changed_keys.insert(Key::Catalog(key.as_str().into()));
+            if let Some(uuid) = parse_intent_key(&key) {
+                self.apply_deletion_intent(uuid, now);
+                continue;
+            }
             match value {
                 Some(_) if is_obsolete_entry(&key) => self.catalog.insert(key.into(), Bytes::new()),
                 Some(value) => self.catalog.insert(key.into(), value),
@@ -384,6 +396,7 @@ impl ShardState {
         self.changed_keys.insert(Key::Index(uuid));
         let Some(settings) = settings else {
             self.deleted_indexes.insert(uuid);
+            self.remove_deletion_intent(uuid);
             self.tombstones.expire_index(uuid);
             self.changed_keys.extend([Key::DeferredDeletes(uuid), Key::FirstValues(uuid)]);
             self.end_path_review(uuid);

@@ -15,6 +15,7 @@ use crate::format::entry::{Key, Value};
 use crate::format::head::{Head, StreamReference, read_each_head};
 use crate::format::manifest::{Manifest, PageCache, fetch_pages};
 use crate::recovery::decode_records;
+use crate::state::deletion_intents::parse_intent_key;
 
 /// Each index's version and its retention in seconds.
 type IndexVersions = BTreeMap<IndexUuid, Option<(u64, Option<u64>)>>;
@@ -110,6 +111,7 @@ impl LogReader<'_> {
     async fn read_catalog_indexes(&mut self) -> Option<BTreeMap<IndexUuid, StoredIndex>> {
         let entries = self.replay_current_head(ShardId::CATALOG).await?.catalog_entries;
         let mut entries = Vec::from_iter(entries.into_iter().filter_map(|(key, value)| Some((key, value?))));
+        entries.retain(|(key, _)| parse_intent_key(key).is_none());
         dunlin_catalog::remove_uncommitted_entries(&mut entries);
         let indexes = entries.iter().filter_map(|(key, value)| decode_stored_index(key, value).transpose());
         let indexes: Result<_> = indexes.map(|index| index.map(|index| (index.uuid, index))).collect();

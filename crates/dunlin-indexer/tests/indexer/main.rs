@@ -11,6 +11,7 @@ mod files;
 mod first_values;
 mod harness;
 mod history;
+mod late_deletions;
 mod missing_objects;
 mod overload;
 mod planned_moves;
