@@ -10,5 +10,5 @@
   A second test found that `P.M. Smith` then added 12 hours, so the previous line decides it, as for `PM:`.
   In a text line a tab still separates columns, and a three-digit number that follows the seconds after a colon adds under a second.
 - **A regression of that change,** found by a third test: after such a number, `10:00:00:200 2021 bytes` gave a year and `10:00:00:404 -1000 rows` a zone, which 0.5.0 did not read.
-  After a colon's digits, a number before a lowercase word now starts the message, unless it has a leading zero, is the year of a time with a weekday, or is an offset as long as the previous line's.
-  **Cost:** in `10:00:00:123 +1000 started` as a first line, `--time-zone` decides as in 0.5.0, and a note counts the line. Test: `quantity_after_a_status_is_no_year_or_zone`.
+  **It is open** (`quantity_after_a_status_is_no_year_or_zone`). 906213e9 let a number before a lowercase word start the message, and was undone: a fourth test showed that `10:00:00:200 2021 core-sw1`
+  and `10:00:00:200 +1100 info` then lost their year and offset (`ingest_ignores_year_before_lowercase_host.py`). Those are log formats, with the same form.

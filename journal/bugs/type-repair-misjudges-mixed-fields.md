@@ -15,7 +15,8 @@
   It becomes `text`, which hides no value. A wrong `long` stays if most of the 16 earliest values are numbers.
 - **Rewritten rows also occur under a wrong type,** since an overwrite in 0.4.0 makes the newest segments. Two facts prove that the majority preceded the choice, and then the versions do not count:
   0.5.0's table lacks its JSON type, or segments of a format before 5 hold at least as many of its values as the chosen type has in rewritten rows.
-- **Open.** If 0.5.0 both stored the majority's type and merged its old segments, a wrong type whose rows were rewritten equals a right one, and stays as in 0.5.0.
+- **Open.** If 0.5.0 both stored the majority's type and merged its old segments, a wrong type whose rows were rewritten equals a right one, and stays as in 0.5.0 (`upgrade_keeps_wrong_type_of_overwritten_rows.py`).
+  Of an independent model's 420 generated mixed indexes, half built to mislead, 0.5.0 typed 159 wrongly. The repair leaves 115 and changes no right type. Before it allowed for overwrites it left 98, 9 of them its own.
   A right type can still be replaced if every row was rewritten, its own last (`upgrade_retypes_fully_overwritten_index.py`), or if its first rows were deleted.
 - **Rejected.** Never replacing a `date` would keep the wrong dates that the repair exists for. A row's epoch does not help, since 0.5.0 did not record its first one.
 - **Test.** `test_upgrade_replaces_only_the_types_that_hide_earlier_values`, on a bucket that 0.4.0 and 0.5.0 wrote. Four of its five indexes had the wrong type before.

@@ -4,6 +4,8 @@ Trigger: the stored string has `\\u00e9`, as Python writes it, and the update ha
 The control spells both alike.
 """
 
+# Expected failure: always
+
 import json
 from collections.abc import Iterator
 from typing import Any

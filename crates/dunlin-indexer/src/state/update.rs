@@ -398,13 +398,12 @@ fn is_same_value(left: &[u8], right: &[u8]) -> bool {
         let value = serde_json::from_slice::<serde_json::Value>(&quote_numbers(text)).ok()?;
         (count_colons(value.to_string().as_bytes()) >= count_colons(text)).then_some(value)
     };
-    // This rejects most changed numbers without parsing. An escape has digits that its character lacks.
+    // This rejects most changed numbers without parsing.
     let sum_digits = |text: &[u8]| {
         text.iter().filter(|byte| byte.is_ascii_digit()).map(|&byte| u64::from(byte)).sum::<u64>()
     };
-    let has_unicode_escape = |text: &[u8]| text.windows(2).any(|pair| pair == b"\\u");
     left == right
-        || ((sum_digits(left) == sum_digits(right) || has_unicode_escape(left) || has_unicode_escape(right))
+        || (sum_digits(left) == sum_digits(right)
             && parse_value(left).is_some_and(|left| Some(left) == parse_value(right)))
 }
 

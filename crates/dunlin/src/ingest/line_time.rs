@@ -14,7 +14,7 @@ use jiff::tz::{Offset, TimeZone};
 use jiff::{SignedDuration, Timestamp};
 
 use super::line_format::{ISO_8601_FORMAT, KLOG_FORMAT, LineFormat, TIME_FORMATS};
-use super::time_suffix::{find_leading_quantity, may_start_message, read_fraction, read_time_suffix};
+use super::time_suffix::{may_start_message, read_fraction, read_time_suffix};
 
 /// The JSON and logfmt keys of a line's time, by priority.
 pub const TIME_FIELDS: [&str; 19] = [
@@ -415,22 +415,8 @@ impl TimeParser {
         fields.year().is_none_or(|year| year >= 1_000).then_some(())?;
         // klog's time is followed by a thread id.
         let rest = if format == KLOG_FORMAT { "" } else { rest };
+        let (abbreviation, suffix_length) = read_time_suffix(&mut fields, rest, format == ISO_8601_FORMAT);
         let history = self.history;
-        // Three digits after a colon can be a status that starts the message, and then a quantity belongs to it too.
-        let quantity = find_leading_quantity(rest).filter(|_| text[length..].starts_with(':'));
-        let (abbreviation, suffix_length) = match quantity {
-            // A weekday shows `date`'s format, which ends with the year.
-            Some(number) if !number.starts_with(['+', '-']) && fields.weekday().is_none() => (None, 0),
-            // Unless the previous line had such an offset, `--time-zone` decides and a note counts the line.
-            Some(number)
-                if number.starts_with(['+', '-'])
-                    && (history.previous_format, history.previous_suffix_length)
-                        != (format, number.len() + 1) =>
-            {
-                (Some(number), 0)
-            }
-            _ => read_time_suffix(&mut fields, rest, format == ISO_8601_FORMAT),
-        };
         let time = self.resolve_fields(&fields)?;
         (self.history.previous_format, self.history.previous_suffix_length) = (format, suffix_length);
         let is_in_sequence = |time: Timestamp| {

@@ -30,7 +30,7 @@ use super::time_sequence::TimeSequence;
 use crate::json_members::{decode_value, list_members};
 
 /// How long a record from a pipe waits for its next line.
-pub const CONTINUATION_TIMEOUT: Duration = Duration::from_millis(500);
+const CONTINUATION_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a record from a pipe waits for all of its lines.
 pub const RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 /// The largest difference between the times of consecutive lines of a container's stack trace.
@@ -332,7 +332,9 @@ impl RecordReader {
     }
 
     fn add_line(&mut self, InputLine { number, content }: InputLine) {
-        self.times.total_idle_time += self.idle_start.take().map(|start| start.elapsed()).unwrap_or_default();
+        let idle_time = self.idle_start.take().map(|start| start.elapsed());
+        self.times.total_idle_time +=
+            idle_time.filter(|time| *time >= CONTINUATION_TIMEOUT).unwrap_or_default();
         let result = content.and_then(|content| match content {
             LineContent::Json(json) => self.add_json(number, json, false),
             LineContent::CsvRow(json) => {
@@ -496,8 +498,7 @@ impl RecordReader {
         })
     }
 
-    /// The first cell that has a time, if it is the row's first or its column is named as a time. A number is a duration
-    /// if its column's first one was no time, or if the column is named as `response_time` is and another has a written time.
+    /// After empty cells, the first other one counts as the first column only if the row has no time otherwise.
     fn find_cell_time(&mut self, cells: &[(String, &str)]) -> Option<Timestamp> {
         // `cells` omits the empty ones, so it can start with a later column.
         let has_first_column = cells.first().is_some_and(|(name, _)| {
@@ -506,6 +507,13 @@ impl RecordReader {
                 .position(|column_name| column_name == name)
                 .is_none_or(|index| index == 0)
         });
+        let time = self.select_cell_time(cells, has_first_column);
+        if time.is_some() || has_first_column { time } else { self.select_cell_time(cells, true) }
+    }
+
+    /// The first cell that has a time, if it is the row's first or its column is named as a time. A number is a duration
+    /// if its column's first one was no time, or if the column is named as `response_time` is and another has a written time.
+    fn select_cell_time(&mut self, cells: &[(String, &str)], has_first_column: bool) -> Option<Timestamp> {
         let texts: Vec<_> = (cells.iter().enumerate())
             .map(|(index, cell)| (index == 0 && has_first_column, cell))
             .filter(|(is_first, (name, value))| is_time_column(name) || *is_first && value.starts_with('"'))

@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 
-use super::records::CONTINUATION_TIMEOUT;
-
 /// Keeps the nanoseconds that order equal times below a millisecond.
 const MAX_TIE_NANOSECONDS: u64 = 999_999;
 /// At least this many distinct recent times have a tie count.
@@ -51,9 +49,7 @@ impl TimeSequence {
         let tie_offset = Duration::from_nanos(MAX_TIE_NANOSECONDS.min(*count));
         self.excess_tie_count += u64::from(*count > MAX_TIE_NANOSECONDS);
         *count += 1;
-        // A pipe that copies a file also has short pauses, which must not move a line past the next one with a time.
-        let idle_time = Some(self.total_idle_time).filter(|idle_time| *idle_time >= CONTINUATION_TIMEOUT);
-        time.checked_add(idle_time.unwrap_or_default() + tie_offset).unwrap_or(time)
+        time.checked_add(self.total_idle_time + tie_offset).unwrap_or(time)
     }
 
     /// The current time, strictly increasing, which the arrival times of concurrent bulks would not be.

@@ -146,16 +146,6 @@ pub fn may_start_message(text: &str, range: std::ops::Range<usize>) -> bool {
     }
 }
 
-/// Returns the year or offset that starts `text` if a lowercase word follows it, as in ` 2021 bytes` and ` -1000 rows`.
-/// A leading zero shows an offset.
-pub fn find_leading_quantity(text: &str) -> Option<&str> {
-    let (number, rest) = text.strip_prefix(' ')?.split_once(' ')?;
-    let (digits, tail) = split_digits(number.strip_prefix(['+', '-']).unwrap_or(number));
-    let is_number = tail.is_empty() && digits.starts_with(|first| first != '0');
-    let is_suffix = read_year(text).is_some() || read_zone(text).is_some();
-    (is_number && is_suffix && rest.starts_with(|first: char| first.is_ascii_lowercase())).then_some(number)
-}
-
 fn read_meridiem<'a>(
     fields: &mut BrokenDownTime,
     text: &'a str,
