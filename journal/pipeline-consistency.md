@@ -32,7 +32,7 @@ Only the last was built. A node holds the JSON of all pipelines and compiles eac
 | The `doc` of an update, which Elasticsearch does not process | It is processed. A plain run would fail on missing fields, and a `set` of a default would overwrite the stored value, so a processor skips a field that the update lacks. |
 | rsyslog's invalid lines, which are stored as text in `message` | Processing that wrapper defeats `remove: password`. Dropping the line hides the loss. Storing only the error lost text under pipelines that redact nothing. So a raw tab, the usual cause, is escaped and the line is processed; for the rest, `removal.rs` decides [what may be kept](write-outcomes.md). Skipping just the failed processor was rejected: a `gsub` that fails on an object would pass its secret. A line that becomes invalid after its pipelines is wrapped as processed. |
 | The batch of a node with an old entry | The shard refused its lines, but logged the batch's payload whole. The first test under load missed that, since its busy nodes had learned of each change before it was acknowledged. With an idle node it found the token in one log object. The shard now erases those lines from the payload. |
-| A repeated key | Its values are merged, so the processor sees all. A redaction's condition also [reads each one](bugs/condition-reads-other-document-than-stored.md). |
+| A repeated key | Its values are merged, so the processor sees all. |
 | `ignore_failure` on a `gsub` that reaches the step limit | A limit's error cannot be caught. |
 | Error messages, which in OpenSearch quote the value, and `on_failure` stores | They quote only the pipeline's own text. `_simulate?verbose` shows the values. |
 | A key with periods | Not matched, as in Elasticsearch, since pipelines rely on that. The manual shows `dot_expander`. |

@@ -28,7 +28,7 @@
 - **Found by** a later independent test: syslog-ng ignores item errors, and lost 500 of 500 second updates. 0.5.0 stored them.
 - **Cause.** The get cannot see the earlier items of its own bulk, so such an update kept its 400.
 - **Fix.** `predicted_documents.rs` applies those items to the stored document, after their pipelines and the router's checks.
-  With real syslog-ng, 0 of 500 are lost. In 6,000 random items on 40 ids, 327 statuses differed from a sequential model before, and none now.
+  With real syslog-ng, 0 of 500 are lost. In 6,000 random items on 40 ids, 327 statuses differed from a sequential model before, and none with this fix and the [undone one](condition-reads-other-document-than-stored.md) for upserts.
 - **Wrong at first.** No pipeline resolves the target of a `delete`, so deletes were not applied, and 80 statuses differed. They are now matched by the target's name.
 - **Rejected, without a run.** Holding an update until the earlier items are written takes one log write for each update of an id. A 429 would stop syslog-ng for good.
 - **Limits.** A `delete` under a name that no other item uses, such as a second alias, is not seen. After a version condition that follows another write of its id,
@@ -37,13 +37,13 @@
   210 to 240 ms (20 ms). 1,000 updates of 1 MB exceed the request's step limit and get 413. 0.5.0 stored them, and before this fix 999 got 400.
 - **Test.** `confirms_a_redaction_after_the_earlier_items_of_its_bulk`.
 
-## A concurrent update
+## A concurrent update (open)
 
 - **Found by** an independent model's test of the first fix.
 - **Symptom.** A request that made the condition false between the read and the write had its value overwritten by the redaction: 54 of 100 ids, and 39 in 0.5.0.
-- **Fix.** An update that its pipelines changed is sent with `if_seq_no` of the read, and staged again after a conflict. After three conflicts it is sent without, so that a busy id finishes.
-- **Open.** That last attempt has the old race. So has an id with several items in one bulk, since a repeat would change their order (`concurrent_update_is_overwritten_by_bulk.py`), and an id that is created after the read.
-- **Cost.** Up to four reads and writes for an update of a busy id. 160 such updates of one id from 8 clients took 13 s and 22 s in two runs, against 3.9 s in one run before, on an overloaded machine.
-- **Test.** `concurrent_update_is_overwritten_by_redaction.py`.
+- **Attempt** (00aac69c). An update that its pipelines changed was sent with `if_seq_no` of the read, and staged again after a conflict, up to three times. That gave 0 of 100, but still 52 with several items of an id in one bulk.
+- **Why it was undone.** In an independent model's test, a repeated update ran after a later `delete` through an alias, so the document returned (`update_overtakes_delete_through_alias.py`).
+  With the `cloud` profile, 160 updates of one id from 8 clients took 57 s instead of 17 to 19.
+- **Test.** `concurrent_update_is_overwritten_by_redaction.py` is expected to fail.
 
-Two writes that skipped a conditional redaction have [their own entry](condition-reads-other-document-than-stored.md).
+Two writes that skip a conditional redaction have [their own entry](condition-reads-other-document-than-stored.md).

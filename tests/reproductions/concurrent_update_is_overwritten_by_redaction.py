@@ -3,6 +3,8 @@
 Trigger: the update of `note` lacks `level`, which the condition reads. The control sends the updates in sequence.
 """
 
+# Expected failure: depends on timing
+
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 

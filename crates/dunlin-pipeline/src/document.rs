@@ -6,7 +6,7 @@ use std::borrow::Cow;
 
 use bumpalo::Bump;
 use dunlin_core::limits::{MAX_DOCUMENT_BYTES, MAX_DOCUMENT_DEPTH};
-use dunlin_core::{Error, HashSet, Result, format_error};
+use dunlin_core::{Error, Result, format_error};
 use dunlin_json::JsonWriter;
 use dunlin_pattern::{Captures, WorkBudget};
 
@@ -46,26 +46,9 @@ pub(crate) struct Document<'a> {
     pub assumed_keys: Vec<&'a str>,
     /// A processor has succeeded only because the document is partial, and no handler has been checked for that.
     pub has_skipped_failure: bool,
-    /// The last condition has read an unknown field, or would have in a partial document.
-    pub has_read_missing_field: bool,
-    /// A template reads a missing field from `stored_source`.
-    pub renders_stored_fields: bool,
-    pub repeated_keys: RepeatedKeys<'a>,
     /// By `Root`.
     pub changed_roots: [bool; 3],
     pub added_bytes: usize,
-}
-
-/// The keys whose arrays may be the values of a repeated key.
-#[derive(Default)]
-pub(crate) struct RepeatedKeys<'a> {
-    pub names: HashSet<&'a str>,
-    /// The running processor has read one, so the keys that it sets are added.
-    pub is_copied: bool,
-    /// A condition reads the element at this index, or else the last one, in place of each such array.
-    pub value_index: Option<usize>,
-    /// The length of the longest such array that the running processor's condition has read.
-    pub value_count: usize,
 }
 
 /// What happens to a field that exists.
@@ -207,17 +190,13 @@ impl<'a> Document<'a> {
 
     /// Whether the stored document has been read, and has no value for `name`.
     pub fn is_absent_from_stored_source(&mut self, name: &str) -> Result<bool> {
-        Ok(self.stored_source.is_some()
-            && matches!(self.copy_stored_value(name)?, None | Some(Value::Null | Value::String(""))))
-    }
-
-    pub fn copy_stored_value(&mut self, name: &str) -> Result<Option<Value<'a>>> {
-        let Some(stored_source) = self.stored_source.take() else { return Ok(None) };
+        let Some(stored_source) = self.stored_source.take() else { return Ok(false) };
         let partial_source = std::mem::replace(&mut self.roots[Root::Source as usize], stored_source);
-        let result = self.find_value(Path::parse(name)).map(|value| value.cloned());
+        let result = self
+            .find_value(Path::parse(name))
+            .map(|value| matches!(value, None | Some(Value::Null | Value::String(""))));
         self.stored_source = Some(std::mem::replace(&mut self.roots[Root::Source as usize], partial_source));
-        let value = result?;
-        self.budget.charge_steps(value.as_ref().map_or(0, |value| value.measure_size().0)).map(|()| value)
+        result
     }
 
     pub fn copy_value(&mut self, path: Path) -> Result<Option<Value<'a>>> {
@@ -225,9 +204,6 @@ impl<'a> Document<'a> {
         if !self.assumed_keys.is_empty() && path.spelling.is_none() && self.has_assumed_value(path) {
             return Err(create_assumption_error());
         }
-        let RepeatedKeys { names, is_copied, .. } = &mut self.repeated_keys;
-        *is_copied |=
-            !names.is_empty() && path.keys.rsplit('.').next().is_some_and(|key| names.contains(key));
         let path = self.select_spelling(path)?;
         if path.spelling.is_some() && !self.is_dotted_source(path)? {
             self.dotted_sources.push(path.keys.to_owned());
@@ -331,9 +307,6 @@ impl<'a> Document<'a> {
 
     fn record_change(&mut self, path: Path<'a>) {
         self.changed_roots[path.root as usize] = true;
-        if self.repeated_keys.is_copied {
-            self.repeated_keys.names.extend(path.keys.rsplit('.').next());
-        }
         if self.is_condition_assumed && path.root == Root::Source && !self.has_assumed_value(path) {
             self.assumed_keys.extend(path.keys.rsplit('.').next());
         }

@@ -1,20 +1,14 @@
 //! Runs processors in order, with their conditions and failure handlers.
-//!
-//! A condition may be true only for an `AlternativeInput`. Its processor is skipped, unless one such processor would
-//! redact. The pipeline then runs again with all of them, since a `remove` may depend on the `grok` before it.
 
 use bumpalo::Bump;
 use bytes::Bytes;
-use dunlin_core::{
-    Error, ErrorKind, HashSet, Result, Timestamp, check_step, convert_to_nanoseconds, format_error,
-};
+use dunlin_core::{Error, ErrorKind, Result, Timestamp, check_step, convert_to_nanoseconds, format_error};
 use dunlin_json::JsonWriter;
 use dunlin_pattern::{Captures, WorkBudget};
 
 use crate::condition::Condition;
 use crate::document::{
-    Document, Metadata, RepeatedKeys, check_length, create_assumption_error, create_field_error,
-    create_unknown_field_error,
+    Document, Metadata, check_length, create_assumption_error, create_field_error, create_unknown_field_error,
 };
 use crate::path::{Path, Root};
 use crate::pipeline::{Operation, Pipeline, PipelineSet, Processor};
@@ -32,37 +26,11 @@ const EXTRACTING_PROCESSORS: [&str; 8] =
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DocumentKind {
     Whole,
-    /// The `doc` of an update with `doc_as_upsert`. It is whole, but the stored document is an `AlternativeInput`.
-    Upsert,
     /// The `doc` of an update. A processor skips a field that it lacks, so that it changes no other stored field.
     Partial,
     /// A pipeline has failed on it, and runs again for its redactions. The failure of one of `EXTRACTING_PROCESSORS` is
     /// ignored, and the fields that it would have set are missing as in a partial document.
     Failed,
-}
-
-impl DocumentKind {
-    fn is_partial(self) -> bool {
-        matches!(self, Self::Partial | Self::Failed)
-    }
-}
-
-/// What a condition reads in place of the document.
-#[derive(Clone, Copy, PartialEq)]
-enum AlternativeInput {
-    /// One value of each repeated key.
-    RepeatedValue,
-    /// The stored document with a `DocumentKind::Upsert` merged into it.
-    StoredDocument,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum AlternativeMode {
-    /// A processor whose condition is true only for an `AlternativeInput` changes nothing.
-    Probe,
-    /// It would have redacted, so the run has failed.
-    RedactionFound,
-    Apply,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,8 +77,6 @@ pub struct PipelineRunner<'a> {
     stored_source: Option<Bytes>,
     /// See `mark_document_as_missing`.
     is_document_missing: bool,
-    /// `RepeatedKeys::names` of the document's earlier pipelines, whose output has arrays in their place.
-    pub repeated_keys: Vec<String>,
 }
 
 /// Why the remaining processors do not run.
@@ -140,9 +106,6 @@ struct Execution<'a> {
     /// An assumed condition of the running processor, or of one that encloses it, is not true for the stored document.
     is_condition_unconfirmed: bool,
     is_document_missing: bool,
-    alternative_mode: AlternativeMode,
-    /// The only input for which the condition of the running processor, or of one that encloses it, is true.
-    alternative_input: Option<AlternativeInput>,
     trace: Option<&'a mut Vec<TraceEntry>>,
 }
 
@@ -160,7 +123,6 @@ impl<'a> PipelineRunner<'a> {
             uncopied_fields,
             stored_source: None,
             is_document_missing: false,
-            repeated_keys: Vec::new(),
         };
         runner.set_time(now);
         runner
@@ -171,7 +133,6 @@ impl<'a> PipelineRunner<'a> {
     pub fn start_document(&mut self, stored_source: Option<Bytes>) {
         (self.stored_source, self.is_document_missing) = (stored_source, false);
         self.uncopied_fields.clear();
-        self.repeated_keys.clear();
     }
 
     /// Follows `start_document` if the update's document does not exist, so that its `upsert` is stored instead of the
@@ -232,7 +193,6 @@ impl<'a> PipelineRunner<'a> {
         mut metadata: Metadata,
         trace: Option<&mut Vec<TraceEntry>>,
     ) -> Result<Option<Vec<u8>>> {
-        self.start_document(None);
         self.execute(pipeline, (source, DocumentKind::Whole), &mut metadata, trace, |document| {
             Ok(describe_document(document))
         })
@@ -243,48 +203,16 @@ impl<'a> PipelineRunner<'a> {
         pipeline: &Pipeline,
         (source, kind): (&[u8], DocumentKind),
         metadata: &mut Metadata,
-        mut trace: Option<&mut Vec<TraceEntry>>,
-        mut read_result: impl FnMut(&Document) -> Result<T>,
-    ) -> Result<Option<T>> {
-        let (uncopied_count, mut mode) = (self.uncopied_fields.len(), AlternativeMode::Probe);
-        let result = self.execute_once(
-            pipeline,
-            (source, kind),
-            metadata,
-            trace.as_deref_mut(),
-            &mut mode,
-            &mut read_result,
-        );
-        if mode != AlternativeMode::RedactionFound
-            || (kind == DocumentKind::Upsert && self.stored_source.is_none())
-        {
-            return result;
-        }
-        self.uncopied_fields.truncate(uncopied_count);
-        trace.iter_mut().for_each(|trace| trace.clear());
-        self.execute_once(pipeline, (source, kind), metadata, trace, &mut AlternativeMode::Apply, read_result)
-    }
-
-    fn execute_once<T>(
-        &mut self,
-        pipeline: &Pipeline,
-        (source, kind): (&[u8], DocumentKind),
-        metadata: &mut Metadata,
         trace: Option<&mut Vec<TraceEntry>>,
-        alternative_mode: &mut AlternativeMode,
         read_result: impl FnOnce(&Document) -> Result<T>,
     ) -> Result<Option<T>> {
         check_length(source.len())?;
         self.arena.reset();
-        let stored_source = self
-            .stored_source
-            .as_deref()
-            .filter(|_| matches!(kind, DocumentKind::Partial | DocumentKind::Upsert));
+        let stored_source = self.stored_source.as_deref().filter(|_| kind == DocumentKind::Partial);
         let byte_count = source.len() + stored_source.map_or(0, <[u8]>::len);
         self.step_count += byte_count;
         let (arena, mut budget) = (&self.arena, WorkBudget::from_input_length(byte_count));
-        let mut names = HashSet::from_iter(self.repeated_keys.iter().map(|name| &*arena.alloc_str(name)));
-        let source @ Value::Object(_) = Value::parse_with_keys(source, arena, false, &mut names)? else {
+        let source @ Value::Object(_) = Value::parse(source, arena, false)? else {
             return Err(format_error!(InvalidDocument, "the document is not a JSON object"));
         };
         let texts = [("_index", Some(&metadata.index)), ("_id", metadata.id.as_ref())];
@@ -300,10 +228,8 @@ impl<'a> PipelineRunner<'a> {
             budget: &mut budget,
             captures: &mut self.captures,
             current_year: self.current_year,
-            is_partial: kind.is_partial(),
-            stored_source: stored_source
-                .map(|source| Value::parse_with_keys(source, arena, false, &mut names))
-                .transpose()?,
+            is_partial: kind != DocumentKind::Whole,
+            stored_source: stored_source.map(|source| Value::parse(source, arena, false)).transpose()?,
             is_condition_assumed: false,
             uncopied_fields: match kind {
                 DocumentKind::Partial => {
@@ -314,9 +240,6 @@ impl<'a> PipelineRunner<'a> {
             dotted_sources: Vec::new(),
             assumed_keys: Vec::new(),
             has_skipped_failure: false,
-            has_read_missing_field: false,
-            renders_stored_fields: kind == DocumentKind::Upsert && stored_source.is_some(),
-            repeated_keys: RepeatedKeys { names, ..RepeatedKeys::default() },
             changed_roots: [false; 3],
             added_bytes: 0,
         };
@@ -329,8 +252,6 @@ impl<'a> PipelineRunner<'a> {
             is_failure_assumed: false,
             is_condition_unconfirmed: false,
             is_document_missing: self.is_document_missing,
-            alternative_mode: *alternative_mode,
-            alternative_input: None,
             trace,
         };
         let result = match execution.run_pipeline(pipeline) {
@@ -347,9 +268,6 @@ impl<'a> PipelineRunner<'a> {
             }
         };
         self.uncopied_fields.extend(execution.document.uncopied_fields.iter().map(|&name| name.to_owned()));
-        self.repeated_keys =
-            execution.document.repeated_keys.names.iter().map(|&name| name.to_owned()).collect();
-        *alternative_mode = execution.alternative_mode;
         self.step_count += budget.get_step_count();
         result
     }
@@ -369,15 +287,6 @@ fn describe_document(document: &Document) -> Vec<u8> {
 
 pub(crate) fn is_catchable(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::InvalidArgument | ErrorKind::InvalidDocument | ErrorKind::PipelineMissing)
-}
-
-fn ignore_catchable_error(result: Result<bool>) -> Result<bool> {
-    result.or_else(|error| if is_catchable(&error) { Ok(false) } else { Err(error) })
-}
-
-/// Whether `processor` redacts in place, or runs others that may.
-fn may_redact(processor: &Processor) -> bool {
-    processor.redacts_in_place || matches!(processor.type_name.as_str(), "remove" | "foreach" | "pipeline")
 }
 
 impl<'a> Execution<'a> {
@@ -401,17 +310,7 @@ impl<'a> Execution<'a> {
         let outer_flags = (self.document.is_condition_assumed, self.is_condition_unconfirmed);
         let result = processors.iter().try_for_each(|processor| {
             (self.document.is_condition_assumed, self.is_condition_unconfirmed) = outer_flags;
-            self.document.repeated_keys.value_count = 0;
-            let result = self.evaluate_condition(processor);
-            if result.as_ref().map_or_else(is_catchable, |is_true| !is_true)
-                && let Some(input) = self.find_alternative_input(processor)?
-            {
-                self.run_for_alternative(processor, input)?;
-                if self.alternative_mode == AlternativeMode::Apply {
-                    return Ok(());
-                }
-            }
-            match result {
+            match self.evaluate_condition(processor) {
                 Ok(true) => self.run_with_handlers(processor),
                 Ok(false) => Ok(self.record_status(processor, TraceStatus::Skipped)?),
                 // The processor's own handlers do not catch it, which would skip a redaction.
@@ -429,16 +328,10 @@ impl<'a> Execution<'a> {
     fn evaluate_condition(&mut self, processor: &'a Processor) -> Result<bool> {
         self.document.budget.charge_steps(STEPS_PER_PROCESSOR)?;
         match (&processor.operation, &processor.condition) {
-            (Operation::Drop, _)
-                if self.kind == DocumentKind::Partial || self.alternative_input.is_some() =>
-            {
-                Ok(false)
-            }
+            (Operation::Drop, _) if self.kind == DocumentKind::Partial => Ok(false),
             (_, Some(condition)) => {
                 let is_outer_condition_assumed = std::mem::take(&mut self.document.is_condition_assumed);
-                let is_partial = std::mem::replace(&mut self.document.is_partial, self.kind.is_partial());
                 let result = condition.is_satisfied(&mut self.document);
-                self.document.is_partial = is_partial;
                 if self.document.is_condition_assumed
                     && !self.is_condition_unconfirmed
                     && !self.is_document_missing
@@ -461,92 +354,12 @@ impl<'a> Execution<'a> {
             .budget
             .charge_steps(stored_source.measure_size().0 + document.roots[root].measure_size().0)?;
         check_step(1)?;
-        let merged_source = match stored_source.merge_update(&document.roots[root]) {
-            // An unconfirmed condition refuses only a change.
-            Err(_) if self.kind == DocumentKind::Partial => return Ok(false),
-            result => result?,
-        };
+        let Ok(merged_source) = stored_source.merge_update(&document.roots[root]) else { return Ok(false) };
         let partial_source = std::mem::replace(&mut document.roots[root], merged_source);
-        let is_partial = std::mem::take(&mut document.is_partial);
+        document.is_partial = false;
         let result = condition.is_satisfied(document);
-        (document.roots[root], document.is_partial) = (partial_source, is_partial);
-        ignore_catchable_error(result)
-    }
-
-    /// For a processor whose condition has just been false, or has failed. No alternative makes `drop` or `fail` run.
-    fn find_alternative_input(&mut self, processor: &'a Processor) -> Result<Option<AlternativeInput>> {
-        let may_be_stored = self.kind == DocumentKind::Upsert && !self.is_document_missing;
-        let Some(condition) = processor.condition.as_ref().filter(|_| {
-            (may_be_stored || self.document.repeated_keys.value_count > 0)
-                && !matches!(processor.type_name.as_str(), "drop" | "fail")
-                && (self.alternative_mode == AlternativeMode::Apply || may_redact(processor))
-        }) else {
-            return Ok(None);
-        };
-        let mut find_input = || {
-            for value_index in 0.. {
-                if may_be_stored
-                    && self.document.has_read_missing_field
-                    && (self.document.stored_source.is_none() || self.confirm_condition(condition)?)
-                {
-                    return Ok(Some(AlternativeInput::StoredDocument));
-                }
-                if value_index >= self.document.repeated_keys.value_count {
-                    break;
-                }
-                self.document.repeated_keys.value_index = Some(value_index);
-                if ignore_catchable_error(self.evaluate_condition(processor))? {
-                    return Ok(Some(AlternativeInput::RepeatedValue));
-                }
-            }
-            Ok(None)
-        };
-        let result = find_input();
-        self.document.repeated_keys.value_index = None;
-        result
-    }
-
-    /// Runs `processor` according to `alternative_mode`. A probe, and a run for the stored document, skip missing fields.
-    fn run_for_alternative(
-        &mut self,
-        processor: &'a Processor,
-        input: AlternativeInput,
-    ) -> Result<(), Interruption<'a>> {
-        let is_probe = self.alternative_mode != AlternativeMode::Apply;
-        let outer_input = self.alternative_input;
-        self.alternative_input =
-            outer_input.filter(|&outer| outer == AlternativeInput::StoredDocument).or(Some(input));
-        if !is_probe && input == AlternativeInput::RepeatedValue {
-            let result = self.run_with_handlers(processor);
-            self.alternative_input = outer_input;
-            return result;
-        }
-        let document = &mut self.document;
-        let (metadata, uncopied_count) =
-            (document.roots[Root::Metadata as usize].clone(), document.uncopied_fields.len());
-        let (is_partial, has_skipped_failure) =
-            (std::mem::replace(&mut document.is_partial, true), document.has_skipped_failure);
-        let result = if is_probe {
-            let (trace, dotted_count) = (self.trace.take(), self.document.dotted_sources.len());
-            let result = self.run_processor(processor);
-            self.document.dotted_sources.truncate(dotted_count);
-            self.trace = trace;
-            self.document.uncopied_fields.truncate(uncopied_count);
-            result
-        } else {
-            self.run_with_handlers(processor)
-        };
-        (self.document.is_partial, self.document.has_skipped_failure) = (is_partial, has_skipped_failure);
-        (self.document.roots[Root::Metadata as usize], self.alternative_input) = (metadata, outer_input);
-        match result {
-            Err(Interruption::Failure(error, _))
-                if is_probe && (is_catchable(&error) || error.kind == ErrorKind::Validation) =>
-            {
-                self.alternative_mode = AlternativeMode::RedactionFound;
-                Err(create_assumption_error().into())
-            }
-            result => result,
-        }
+        (document.roots[root], document.is_partial) = (partial_source, true);
+        result.or_else(|error| if is_catchable(&error) { Ok(false) } else { Err(error) })
     }
 
     fn run_with_handlers(&mut self, processor: &'a Processor) -> Result<(), Interruption<'a>> {
@@ -644,27 +457,15 @@ impl<'a> Execution<'a> {
     }
 
     fn run_processor(&mut self, processor: &'a Processor) -> Result<(), Interruption<'a>> {
-        let probed_input = self.alternative_input.filter(|_| self.alternative_mode != AlternativeMode::Apply);
-        let may_change = probed_input.is_none() && self.may_change_document(processor);
+        let may_change = self.may_change_document(processor);
         let document = &mut self.document;
-        document.repeated_keys.is_copied = false;
         match &processor.operation {
-            Operation::Transform(_) if probed_input.is_some() && !may_redact(processor) => {}
             // An addition hides no text.
             Operation::Transform(_) if self.is_failure_assumed && processor.type_name == "append" => {}
             // A change that the pipeline might not have made could overwrite a stored field, or hide text from a redaction.
             Operation::Transform(transform) if !may_change => {
                 let changed_roots = std::mem::take(&mut document.changed_roots);
-                let flags = (document.is_partial, document.is_condition_assumed);
-                match probed_input.filter(|_| processor.type_name == "set") {
-                    // A new field may be the condition of a later redaction.
-                    Some(AlternativeInput::RepeatedValue) => document.is_partial = self.kind.is_partial(),
-                    // The stored document has that field already, so only an overwrite counts.
-                    Some(AlternativeInput::StoredDocument) => document.is_condition_assumed = true,
-                    None => {}
-                }
                 let result = transform.transform_document(document);
-                (document.is_partial, document.is_condition_assumed) = flags;
                 let [is_source_changed, _, is_element_changed] =
                     std::mem::replace(&mut document.changed_roots, changed_roots);
                 if result.is_err() || is_source_changed || is_element_changed {

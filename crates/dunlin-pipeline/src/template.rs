@@ -67,16 +67,10 @@ impl Template {
         let (mut output, mut position) = (String::new(), 0);
         for Variable { range, name, is_escaped } in &self.variables {
             output += &self.source[std::mem::replace(&mut position, range.end)..range.start];
-            let stored_value;
-            let value = match document.is_unknown_variable(name)? {
-                false => document.find_value(Path::parse(name))?,
-                true if document.renders_stored_fields => {
-                    stored_value = document.copy_stored_value(name)?;
-                    stored_value.as_ref()
-                }
-                true => return Err(create_unknown_field_error(name)),
-            };
-            let text = match value {
+            if document.is_unknown_variable(name)? {
+                return Err(create_unknown_field_error(name));
+            }
+            let text = match document.find_value(Path::parse(name))? {
                 None | Some(Value::Null) => continue,
                 Some(Value::Array(elements)) => {
                     let entries =

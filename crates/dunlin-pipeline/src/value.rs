@@ -4,7 +4,7 @@ use std::fmt;
 
 use bumpalo::Bump;
 use dunlin_core::limits::MAX_DOCUMENT_DEPTH;
-use dunlin_core::{Error, HashMap, HashSet, Result, check_step, format_error};
+use dunlin_core::{Error, HashMap, Result, check_step, format_error};
 use dunlin_json::{DocumentCursor, JsonWriter};
 
 /// A wider object gets a hash table while it is parsed.
@@ -34,27 +34,16 @@ pub(crate) fn create_depth_error() -> Error {
 impl<'a> Value<'a> {
     /// With `keeps_last_value`, a repeated key has only that. Otherwise it has all its values.
     pub fn parse(json: &'a [u8], arena: &'a Bump, keeps_last_value: bool) -> Result<Self> {
-        Self::parse_with_keys(json, arena, keeps_last_value, &mut HashSet::default())
-    }
-
-    /// As `parse`, and adds to `repeated_keys` each key that may hold the values of a repeated one.
-    pub fn parse_with_keys(
-        json: &'a [u8],
-        arena: &'a Bump,
-        keeps_last_value: bool,
-        repeated_keys: &mut HashSet<&'a str>,
-    ) -> Result<Self> {
         serde_json::from_slice::<serde::de::IgnoredAny>(json)
             .map_err(|error| format_error!(InvalidDocument, "invalid JSON: {error}"))?;
         let cursor = DocumentCursor::new(json).map_err(|_| format_error!(InvalidDocument, "invalid UTF-8"));
-        Self::read_from(&mut cursor?, arena, keeps_last_value, repeated_keys, 0)
+        Self::read_from(&mut cursor?, arena, keeps_last_value, 0)
     }
 
     fn read_from(
         cursor: &mut DocumentCursor<'a>,
         arena: &'a Bump,
         keeps_last_value: bool,
-        repeated_keys: &mut HashSet<&'a str>,
         depth: usize,
     ) -> Result<Self> {
         let read_string = |cursor: &mut DocumentCursor<'a>| store_text(arena, cursor.read_string());
@@ -66,10 +55,8 @@ impl<'a> Value<'a> {
                 let (mut members, mut member_indexes) = (Members::new(), HashMap::default());
                 cursor.enter_container();
                 while cursor.has_next_entry() {
-                    let (key, value) = (
-                        read_string(cursor),
-                        Self::read_from(cursor, arena, keeps_last_value, repeated_keys, depth + 1)?,
-                    );
+                    let (key, value) =
+                        (read_string(cursor), Self::read_from(cursor, arena, keeps_last_value, depth + 1)?);
                     let scanned_index =
                         members.iter().take(MAX_SCANNED_MEMBER_COUNT).position(|member| member.0 == key);
                     let index = scanned_index.unwrap_or_else(|| match members.len() {
@@ -81,10 +68,7 @@ impl<'a> Value<'a> {
                         // Only the last one is the line's time.
                         Some(("@timestamp", earlier)) if depth == 0 => *earlier = value,
                         // A processor must see every value of a repeated key.
-                        Some((_, earlier)) => {
-                            value.collect_keys(key, repeated_keys);
-                            earlier.merge_with(value, &Self::append_values)?
-                        }
+                        Some((_, earlier)) => earlier.merge_with(value, &Self::append_values)?,
                         None => members.push((key, value)),
                     }
                 }
@@ -94,13 +78,7 @@ impl<'a> Value<'a> {
                 let mut elements = Vec::new();
                 cursor.enter_container();
                 while cursor.has_next_entry() {
-                    elements.push(Self::read_from(
-                        cursor,
-                        arena,
-                        keeps_last_value,
-                        repeated_keys,
-                        depth + 1,
-                    )?);
+                    elements.push(Self::read_from(cursor, arena, keeps_last_value, depth + 1)?);
                 }
                 Self::Array(elements)
             }
@@ -111,16 +89,6 @@ impl<'a> Value<'a> {
                 number => Self::Number(number),
             },
         })
-    }
-
-    /// Adds `key`, which is that of this value, and the keys of the objects that merging would enter.
-    fn collect_keys(&self, key: &'a str, keys: &mut HashSet<&'a str>) {
-        keys.insert(key);
-        // `dot_expander` moves the value to this key.
-        keys.extend(key.rsplit('.').next());
-        if let Self::Object(members) = self {
-            members.iter().for_each(|(key, value)| value.collect_keys(key, keys));
-        }
     }
 
     /// Merges objects at every level, and calls `combine` for any other pair of values.

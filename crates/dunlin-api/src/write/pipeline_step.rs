@@ -36,7 +36,6 @@ impl StepRunner<'_> {
         settings: Option<IndexPipelines>,
     ) -> Result<()> {
         self.runner.start_document(staged.stored_source.take().map(|source| *source));
-        self.runner.repeated_keys.extend(std::mem::take(&mut staged.repeated_keys));
         if staged.is_document_missing {
             self.runner.mark_document_as_missing();
         }
@@ -62,9 +61,6 @@ impl StepRunner<'_> {
             if staged.step == PipelineStep::Finished {
                 self.finish_item(staged, target_name)?;
             }
-        }
-        if staged.is_pending() {
-            staged.repeated_keys = std::mem::take(&mut self.runner.repeated_keys).into();
         }
         Ok(())
     }
@@ -109,7 +105,7 @@ impl StepRunner<'_> {
         match action {
             // With `doc_as_upsert`, the two are one slice of the body.
             ItemAction::Update { upsert: Some(upsert), .. } if std::ptr::eq(&upsert[..], &source[..]) => {
-                self.process_source(name, source, DocumentKind::Upsert, &mut metadata)?;
+                self.process_source(name, source, DocumentKind::Whole, &mut metadata)?;
                 *upsert = source.clone();
             }
             ItemAction::Update { upsert, .. } => {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use dunlin_core::limits::{MAX_DOCUMENT_BYTES, MAX_WRITE_DURATION};
 use dunlin_core::{Error, ErrorKind, Result, format_error};
-use dunlin_protocol::{GetOptions, IndexMetadata, WriteCondition};
+use dunlin_protocol::{GetOptions, IndexMetadata};
 use dunlin_router::{BulkOutcome, BulkWrite, GetItem, UNPROCESSED_KIND, WITHHELD_KIND, WriteItem};
 
 use super::outcomes::{Cause, create_blocked_error};
@@ -23,8 +23,6 @@ use crate::transport::Request;
 
 /// The items are processed again when the pipeline settings of an index change during the write.
 const MAX_RESTART_COUNT: usize = 4;
-/// After this many passes with an outdated read, updates are sent without its version, so that a busy id finishes.
-const MAX_OUTDATED_PASS_COUNT: usize = 3;
 const OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_INLINE_BYTES: usize = 4 << 20;
 const MAX_GET_BATCH_SIZE: usize = 4_096;
@@ -56,8 +54,6 @@ struct OpenItems {
     must_restart: bool,
     /// For each renamed item whose id is taken, its position in `staging` and the get of that id.
     conflicts: Vec<(usize, GetItem)>,
-    /// In `staging`, of the updates whose `read_condition` has failed.
-    outdated_positions: Vec<usize>,
 }
 
 async fn route_write(request: &Request<'_>, write: Arc<BulkWrite>) -> Result<BulkOutcome> {
@@ -136,8 +132,7 @@ impl PipelinedWrite {
         let memory =
             StagingMemory::new(request, list_open_errors().map(|(index, ..)| &self.write.items[index]))?;
         let staging = Staging::new(self.write.targets.clone(), list_open_errors().count(), pins);
-        let mut open_items =
-            OpenItems { staging, must_restart: false, conflicts: Vec::new(), outdated_positions: Vec::new() };
+        let mut open_items = OpenItems { staging, must_restart: false, conflicts: Vec::new() };
         for (item_index, error, index) in list_open_errors() {
             let mut staged = self.stage_item(request, item_index);
             if index.is_some() && error.kind != UNPROCESSED_KIND {
@@ -156,7 +151,6 @@ impl PipelinedWrite {
         request: &Request<'_>,
         mut staging: Staging,
         memory: &mut StagingMemory,
-        requires_read_version: bool,
     ) -> Result<Staging> {
         let (gets, documents) = staging.list_incomplete_updates();
         let (mut read_count, mut batch_size) = (0, MAX_GET_BATCH_SIZE);
@@ -169,14 +163,6 @@ impl PipelinedWrite {
             for result in results {
                 let writes = &documents[read_count];
                 read_count += 1;
-                let document = result.as_ref().ok().and_then(|result| result.document.as_ref());
-                // A repeat would change the order of a document's items.
-                let read_condition = document
-                    .filter(|_| requires_read_version && writes.positions.len() == 1)
-                    .map(|document| WriteCondition::LastWrite {
-                        sequence: document.sequence,
-                        epoch: document.epoch,
-                    });
                 match result {
                     Ok(result) => staging.predicted_documents.add_document(writes, result.document),
                     Err(error) if error.kind.is_transient() => return Err(mark_as_unwritten(error)),
@@ -186,9 +172,6 @@ impl PipelinedWrite {
                     let staged = &mut staging.items[position];
                     if staged.is_incomplete_update() {
                         *staged = self.stage_item(request, staged.item_index);
-                        staged.read_condition = read_condition
-                            .filter(|_| staged.item.condition == WriteCondition::None)
-                            .map(Box::new);
                     }
                 }
             }
@@ -206,14 +189,9 @@ impl PipelinedWrite {
     ) -> Result<()> {
         let pins = std::mem::take(&mut self.pins);
         let (mut open_items, mut memory) = self.review_first_outcome(pins, request, processed)?;
-        let (mut restart_count, mut outdated_pass_count, mut refused_items) = (0, 0, Vec::new());
+        let (mut restart_count, mut refused_items) = (0, Vec::new());
         while !open_items.staging.items.is_empty() {
             open_items.settle_conflicts(request).await?;
-            outdated_pass_count += usize::from(!open_items.outdated_positions.is_empty());
-            for position in open_items.outdated_positions.drain(..) {
-                let staged = &mut open_items.staging.items[position];
-                *staged = self.stage_item(request, staged.item_index);
-            }
             if std::mem::take(&mut open_items.must_restart) {
                 restart_count += 1;
                 if restart_count > MAX_RESTART_COUNT {
@@ -225,14 +203,8 @@ impl PipelinedWrite {
                 open_items.staging.restart_items(|item_index| self.stage_item(request, item_index));
             }
             open_items.staging = open_items.staging.run_pipelines(request, &mut memory).await?;
-            open_items.staging = self
-                .repeat_incomplete_updates(
-                    request,
-                    open_items.staging,
-                    &mut memory,
-                    outdated_pass_count < MAX_OUTDATED_PASS_COUNT,
-                )
-                .await?;
+            open_items.staging =
+                self.repeat_incomplete_updates(request, open_items.staging, &mut memory).await?;
             if let Some(pin) = open_items.staging.create_missing_route_pin(request)?
                 && !processed.has_stored_item()
             {
@@ -283,11 +255,6 @@ impl OpenItems {
             // An alias with this name has just been removed. The repaired name may have other pipelines.
             (ErrorKind::InvalidIndexName, None, _) if staged.is_repairable => self.must_restart = true,
             (_, None, _) => staged.refuse_item(Cause::Blocked, error.clone()),
-            (ErrorKind::VersionConflict | ErrorKind::DocumentMissing, ..)
-                if staged.read_condition.is_some() =>
-            {
-                self.outdated_positions.push(self.staging.items.len())
-            }
             (ErrorKind::VersionConflict, Some(index), Some(id))
                 if staged.is_renamed && staged.invalid_line.is_none() =>
             {

@@ -65,10 +65,6 @@ pub(super) struct StagedItem {
     pub stored_source: Option<Box<Bytes>>,
     /// That document will not exist.
     pub is_document_missing: bool,
-    /// The version of `stored_source`, if the update must be staged again when that is outdated.
-    pub read_condition: Option<Box<WriteCondition>>,
-    /// `PipelineRunner::repeated_keys`, while the item waits for the target of its next pipeline.
-    pub repeated_keys: Box<[String]>,
 }
 
 impl StagedItem {
@@ -86,8 +82,6 @@ impl StagedItem {
             refusal: None,
             stored_source: None,
             is_document_missing: false,
-            read_condition: None,
-            repeated_keys: Box::default(),
         }
     }
 
@@ -167,15 +161,9 @@ impl StagedItem {
     }
 
     pub fn create_write_item(&self) -> WriteItem {
-        match (&self.invalid_line, &self.read_condition, &self.item.action) {
-            (Some(line), ..) => {
-                WriteItem { source: line.create_document(&self.item.source), ..self.item.clone() }
-            }
-            (None, Some(condition), &ItemAction::Update { detect_noop, .. }) if self.is_source_changed() => {
-                let action = ItemAction::Update { upsert: None, detect_noop };
-                WriteItem { action, condition: **condition, ..self.item.clone() }
-            }
-            _ => self.item.clone(),
+        match &self.invalid_line {
+            Some(line) => WriteItem { source: line.create_document(&self.item.source), ..self.item.clone() },
+            None => self.item.clone(),
         }
     }
 }

@@ -8,7 +8,7 @@ use dunlin_core::{Result, format_error};
 use dunlin_pattern::{Captures, WorkBudget};
 
 use super::{Comparison, Expression, Method, TypeName};
-use crate::document::{Document, RepeatedKeys};
+use crate::document::Document;
 use crate::value::{Value, store_text, trim_text};
 
 const STEPS_PER_EXPRESSION: usize = 8;
@@ -20,33 +20,21 @@ struct Evaluator<'a, 'b> {
     captures: &'b mut Captures,
     assumed_keys: &'b [&'a str],
     has_read_missing_field: bool,
-    repeated_keys: &'b mut RepeatedKeys<'a>,
-    /// The operand of `!` reads whole arrays: `!ctx.tag.contains('a')` is false if any value is `a`.
-    is_negated: bool,
 }
 
 pub(super) fn evaluate_condition<'a>(
     expression: &'a Expression,
     document: &mut Document<'a>,
 ) -> Result<bool> {
-    let Document { roots, arena, budget, captures, assumed_keys, repeated_keys, .. } = document;
-    let mut evaluator = Evaluator {
-        roots,
-        arena,
-        budget,
-        captures,
-        assumed_keys,
-        has_read_missing_field: false,
-        repeated_keys,
-        is_negated: false,
-    };
-    let result = evaluator.evaluate_boolean(expression);
-    document.has_read_missing_field = evaluator.has_read_missing_field;
-    match result {
+    let Document { roots, arena, budget, captures, is_partial, is_condition_assumed, assumed_keys, .. } =
+        document;
+    let mut evaluator =
+        Evaluator { roots, arena, budget, captures, assumed_keys, has_read_missing_field: false };
+    match evaluator.evaluate_boolean(expression) {
         Err(error) if error.kind != dunlin_core::ErrorKind::InvalidArgument => Err(error),
         // The stored document may have the field, so a redaction must not be skipped.
-        _ if document.is_partial && document.has_read_missing_field => {
-            document.is_condition_assumed = true;
+        _ if *is_partial && evaluator.has_read_missing_field => {
+            *is_condition_assumed = true;
             Ok(true)
         }
         result => result,
@@ -113,12 +101,7 @@ impl<'a, 'b> Evaluator<'a, 'b> {
                     .collect::<Result<_>>()?,
             ),
             Expression::Context(root) => return Ok(Cow::Borrowed(&self.roots[*root as usize])),
-            Expression::Not(operand) => {
-                self.is_negated ^= true;
-                let value = self.evaluate_boolean(operand)?;
-                self.is_negated ^= true;
-                Value::Boolean(!value)
-            }
+            Expression::Not(operand) => Value::Boolean(!self.evaluate_boolean(operand)?),
             Expression::All(operands) => Value::Boolean(!self.has_operand(operands, false)?),
             Expression::Any(operands) => Value::Boolean(self.has_operand(operands, true)?),
             Expression::Fallback(operands) => {
@@ -198,20 +181,7 @@ impl<'a, 'b> Evaluator<'a, 'b> {
         self.budget.charge_steps(members.len())?;
         let member = members.iter().find(|member| Value::String(member.0) == *key);
         self.has_read_missing_field |= member.is_none_or(|member| self.assumed_keys.contains(&member.0));
-        Ok(member.map(|(key, value)| self.select_repeated_value(key, value)))
-    }
-
-    fn select_repeated_value<'c>(&mut self, key: &str, value: &'c Value<'a>) -> &'c Value<'a> {
-        let RepeatedKeys { names, value_index, value_count, .. } = self.repeated_keys;
-        match value {
-            Value::Array(elements) if !self.is_negated && names.contains(key) => {
-                *value_count = elements.len().max(*value_count);
-                let element = value_index.and_then(|index| elements.get(index).or(elements.last()));
-                // The removal of an empty field would take its other values too.
-                element.filter(|element| !matches!(element, Value::Null | Value::String(""))).unwrap_or(value)
-            }
-            _ => value,
-        }
+        Ok(member.map(|member| &member.1))
     }
 
     fn find_child<'c>(&mut self, parent: &'c Value<'a>, key: &Value) -> Result<Cow<'c, Value<'a>>> {

@@ -52,16 +52,16 @@ impl Transform for JsonProcessor {
                 Some((_, Value::Array(_) | Value::Object(_))) => {
                     return Err(create_field_error(path, "is not a string"));
                 }
-                Some((_, Value::String(text))) => Value::parse_with_keys(
-                    text.as_bytes(),
-                    document.arena,
-                    self.keeps_last_value,
-                    &mut document.repeated_keys.names,
-                )
-                .map_err(|error| match error.kind {
-                    ErrorKind::InvalidDocument => create_field_error(path, format_args!("has {error}")),
-                    _ => error,
-                })?,
+                Some((_, Value::String(text))) => {
+                    Value::parse(text.as_bytes(), document.arena, self.keeps_last_value).map_err(|error| {
+                        match error.kind {
+                            ErrorKind::InvalidDocument => {
+                                create_field_error(path, format_args!("has {error}"))
+                            }
+                            _ => error,
+                        }
+                    })?
+                }
                 Some((_, scalar)) => scalar,
             },
         };

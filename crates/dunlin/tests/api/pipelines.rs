@@ -39,8 +39,6 @@ async fn pipelines() {
         changes_only_the_fields_of_an_update,
         refuses_an_update_whose_redaction_is_not_confirmed,
         confirms_a_redaction_after_the_earlier_items_of_its_bulk,
-        redacts_an_upsert_for_its_stored_document,
-        redacts_a_line_with_a_repeated_key,
         limits_cannot_be_ignored,
         charges_the_work_to_the_key,
         composes_built_in_components,
@@ -277,30 +275,6 @@ async fn confirms_a_redaction_after_the_earlier_items_of_its_bulk(client: Client
         let result = send_update_after(&client, "sequenced", stored_service, &lines, &update).await;
         assert_eq!(result, expected, "{stored_service:?} {lines:?}");
     }
-}
-
-async fn redacts_an_upsert_for_its_stored_document(client: Client) {
-    create_masking_index(&client, "upserted").await;
-    let update = json!({"doc": {"token": "secret 2"}, "doc_as_upsert": true});
-    for (stored_service, lines, service) in list_earlier_items() {
-        let expected = match service {
-            Some("auth") => (json!(200), json!("* 2")),
-            Some(_) => (json!(200), json!("secret 2")),
-            None => (json!(201), json!("secret 2")),
-        };
-        let result = send_update_after(&client, "upserted", stored_service, &lines, &update).await;
-        assert_eq!(result, expected, "{stored_service:?} {lines:?}");
-    }
-}
-
-/// The first pipeline makes an array of the key, and selects the index whose final pipeline reads it.
-async fn redacts_a_line_with_a_repeated_key(client: Client) {
-    create_masking_index(&client, "repeating").await;
-    let processors = json!([{"rename": {"field": "app", "target_field": "service"}}, {"set": {"field": "_index", "value": "repeating"}}]);
-    put_pipeline(&client, "to-repeating", processors).await;
-    let line = r#"{"app":"web","app":"auth","token":"secret"}"#;
-    client.fetch_json("POST /unrouted/_doc?pipeline=to-repeating", line).await;
-    assert_eq!(list_sources(&client, "repeating").await, json!([{"service": ["web", "auth"], "token": "*"}]));
 }
 
 async fn limits_cannot_be_ignored(client: Client) {
