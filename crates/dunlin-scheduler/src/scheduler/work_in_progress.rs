@@ -191,6 +191,11 @@ mod tests {
             is_leaf: false,
         };
         let (cost, start_time) = (Duration::from_millis(50), MonotonicTime::default());
+        // The class has a history of quick completions.
+        for _ in 0..100 {
+            work.add_search(class, cost, Duration::ZERO, start_time).unwrap();
+            work.remove_search(class, Some(cost), start_time);
+        }
         for _ in 0..12 {
             work.add_search(class, cost, Duration::ZERO, start_time).unwrap();
         }
