@@ -22,5 +22,8 @@
   and one deletion of 1,000 indexes from 0.78-1.09 s to 1.06-1.21 s. With 1.5 s more for each log upload it rose from 6.1-6.4 s to 8.6-8.8 s.
   Every batch takes its shard's lock once more, which was not measured. After an interrupted deletion, a bulk with that index needs the catalog, and gets 503 without it.
   A deletion no longer begins while one of its shards is unreachable or needs over about 7 s for a log write, so it must be repeated.
+  In an independent model's test with saturated uploads, the first attempt succeeded in 2 of 23 runs, against 11 of 16 before (`overloaded_shard_blocks_deletion.py`). Each attempt logs a new intent; reusing a durable one is untried.
+- **Result.** That test also made about 1,100 deletions under faults, and lost none of 8,440 checked writes. The code before lost 56.
 - **Test.** `late_deletions.rs` in the indexer's tests; `deletion_is_decided_only_after_every_shard_has_logged_its_intent`; `tests/reproductions/refused_deletion_erases_later_writes.py`.
   `pending_deletion_fails_partial_search.py` cut its link before the deletion, which would now never begin. It cuts it between the intent and the deletion.
+  That script and `write_acknowledged_after_index_is_gone.py` could not fail, since the leader moved the catalog after 4.6 s. Both now pause it, and the second then fails on 0.5.0.

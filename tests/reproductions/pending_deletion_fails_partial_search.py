@@ -25,6 +25,8 @@ def check_behaviour(is_control: bool) -> tuple[Any, Any]:
         source, target, delayed_target = sorted(
             indexers, key=lambda node: not catalog_address.endswith(f":{node.port}")
         )
+        # A running leader would move the catalog within 5 s, which ends the fault.
+        cluster.list_running_nodes("coordinator")[0].pause_process()
         # `target` must log the deletion's intent, but not the deletion, which waits for `delayed_target`'s intent.
         table = cluster.cut_links([(source, delayed_target)], "reject with tcp reset")
         with ThreadPoolExecutor(1) as executor:

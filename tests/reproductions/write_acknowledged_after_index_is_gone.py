@@ -5,6 +5,8 @@ with 503, and is retried. A write then goes through a node that has the old entr
 no network fault. Needs root and nft, in a network namespace that has only loopback.
 """
 
+# Duration: 85 s
+
 import sys
 import time
 
@@ -25,6 +27,8 @@ def run_test(has_fault: bool) -> tuple[bool, int]:
         time.sleep(5)
         first, second = list_shard_owners(cluster, admin_port)
         assert first is not second, "the catalog and the index have the same owner"
+        # A running leader would move the catalog within 5 s, which ends the fault.
+        cluster.list_running_nodes("coordinator")[0].pause_process()
         table = cluster.cut_links([(first, second)], "reject with tcp reset") if has_fault else None
         statuses = [send_http(admin_port, "DELETE", "/logs", timeout=60).status for _ in range(2)]
         statuses.append(send_http(writer_port, "HEAD", "/logs").status)
@@ -32,6 +36,7 @@ def run_test(has_fault: bool) -> tuple[bool, int]:
         print(f"DELETE, its retry and HEAD returned {statuses}; the later write returned {write.status}")
         if table:
             cluster.restore_links(table)
+        cluster.list_running_nodes("coordinator")[0].resume_process()
         time.sleep(15)
         is_promised = write.status == 201
         return is_promised, send_until_answered(writer_port, "GET", "/logs/_doc/new").status
