@@ -568,12 +568,17 @@ async fn empty_cell_makes_no_other_column_the_first() {
         "user,last_login,created_at\n,2020-01-01 00:00:00,2026-01-02 03:04:05",
         "path,response_time,created_at\n,1500000000,2026-01-02 03:04:05",
         "user,date,time\n,2026-01-02,03:04:05",
-        "Flag,Logged,Message\n,2026-01-02 03:04:05,started",
         "|when|expires_at|\n|2026-01-02 03:04:05|2027-01-01 00:00:00|",
         ",expires_at\n2026-01-02 03:04:05,2027-01-01 00:00:00",
     ] {
         assert_eq!(read_field(text, &[], "@timestamp").await, json!(["2026-01-02T03:04:05Z"]), "{text}");
     }
+}
+
+#[tokio::test]
+async fn cell_after_empty_ones_dates_a_row_without_another_time() {
+    let text = "Flag,Logged,Message\n,2026-01-02 03:04:05,started";
+    assert_eq!(read_field(text, &["--format=csv"], "@timestamp").await, json!(["2026-01-02T03:04:05Z"]));
 }
 
 #[tokio::test]
