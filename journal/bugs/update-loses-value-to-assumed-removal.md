@@ -29,9 +29,10 @@
 - **Cause.** The get cannot see the earlier items of its own bulk, so such an update kept its 400.
 - **Fix.** `predicted_documents.rs` applies those items to the stored document, after their pipelines and the router's checks.
   With real syslog-ng, 0 of 500 are lost. In 6,000 random items on 40 ids, 327 statuses differed from a sequential model before, and none with this fix and the [undone one](condition-reads-other-document-than-stored.md) for upserts.
-- **Wrong at first.** No pipeline resolves the target of a `delete`, so deletes were not applied, and 80 statuses differed. They are now matched by the target's name.
+- **Wrong at first.** No pipeline resolves the target of a `delete`, so deletes were not applied, and 80 statuses differed. Matching them by the target's name then missed a `delete` through an alias:
+  in the audit, a later update lost a value to a condition on the deleted document (`update_after_delete_through_alias_loses_value.py`). Their targets are now resolved, which costs such a bulk one more read of the catalog.
 - **Rejected, without a run.** Holding an update until the earlier items are written takes one log write for each update of an id. A 429 would stop syslog-ng for good.
-- **Limits.** A `delete` under a name that no other item uses, such as a second alias, is not seen. After a version condition that follows another write of its id,
+- **Limits.** After a version condition that follows another write of its id,
   or an external version for a missing id, the document is unknown, and the update gets 400 as before.
 - **Cost.** Each such update parses its document again. One bulk of 10,000 updates of a small document takes 160 to 200 ms of CPU (0.5.0: 70 ms), and 1,000 updates of 100 KB take
   210 to 240 ms (20 ms). 1,000 updates of 1 MB exceed the request's step limit and get 413. 0.5.0 stored them, and before this fix 999 got 400.

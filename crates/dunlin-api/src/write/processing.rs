@@ -152,7 +152,7 @@ impl PipelinedWrite {
         mut staging: Staging,
         memory: &mut StagingMemory,
     ) -> Result<Staging> {
-        let (gets, documents) = staging.list_incomplete_updates();
+        let (gets, documents) = staging.list_incomplete_updates(request).await?;
         let (mut read_count, mut batch_size) = (0, MAX_GET_BATCH_SIZE);
         while let Some(batch) = gets[read_count..].chunks(batch_size).next()
             && request.start_time.elapsed() < MAX_WRITE_DURATION

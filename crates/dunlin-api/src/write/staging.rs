@@ -97,6 +97,25 @@ pub(super) struct Staging {
     pub predicted_documents: PredictedDocuments,
 }
 
+/// The index of each of `names`, from a confirmed read. A transient error for one fails all.
+async fn fetch_indexes(
+    request: &Request<'_>,
+    names: &[(&str, AutoCreate)],
+) -> Result<Vec<Result<Arc<IndexMetadata>>>> {
+    if names.is_empty() {
+        return Ok(Vec::new());
+    }
+    let catalog = request.get_catalog_with_quota()?;
+    let resolution = Box::pin(catalog.resolve_write_targets(names));
+    let results = request.api.environment.run_with_timeout(WRITE_TIMEOUT, resolution).await;
+    let results = results.ok_or_else(|| format_error!(Unavailable, "the catalog did not answer"))?;
+    let check_result = |result: Result<_>| match result {
+        Err(error) if error.kind.is_transient() => Err(error),
+        result => Ok(result),
+    };
+    results.into_iter().map(|result| check_result(result.map(|target| target.metadata))).collect()
+}
+
 impl Staging {
     pub fn new(targets: Vec<TargetName>, item_count: usize, pins: AppliedPins) -> Self {
         let (items, indexes) = (Vec::with_capacity(item_count), vec![None; targets.len()]);
@@ -128,23 +147,33 @@ impl Staging {
     }
 
     /// The get and the writes of each document that has an incomplete update.
-    pub fn list_incomplete_updates(&self) -> (Vec<GetItem>, Vec<DocumentWrites>) {
+    pub async fn list_incomplete_updates(
+        &mut self,
+        request: &Request<'_>,
+    ) -> Result<(Vec<GetItem>, Vec<DocumentWrites>)> {
         if !self.items.iter().any(StagedItem::is_incomplete_update) {
-            return Default::default();
+            return Ok(Default::default());
         }
-        // No pipeline resolves the target of a delete, which differs from that of an update in its `auto_create`.
-        let named_indexes = self.targets.iter().zip(&self.indexes);
-        let named_indexes = &HashMap::from_iter(
-            named_indexes.filter_map(|(target, index)| Some((&target.name, index.as_ref()?.as_ref().ok()?))),
+        // No pipeline resolves the target of a delete, which may be another name of an update's index.
+        let mut unresolved_targets = Vec::new();
+        for StagedItem { item, refusal, .. } in &self.items {
+            if refusal.is_none() && item.id.is_some() && self.indexes[item.target].is_none() {
+                unresolved_targets.push(item.target);
+            }
+        }
+        unresolved_targets.sort_unstable();
+        unresolved_targets.dedup();
+        let names = Vec::from_iter(
+            unresolved_targets.iter().map(|&target| (self.targets[target].name.as_str(), AutoCreate::Never)),
         );
+        let results = fetch_indexes(request, &names).await.map_err(mark_as_unwritten)?;
+        let other_indexes = &HashMap::from_iter(unresolved_targets.into_iter().zip(results));
+        let (items, indexes) = (&self.items, &self.indexes);
         let list_items = |is_listed: fn(&StagedItem) -> bool| {
-            let items = self.items.iter().enumerate().filter(move |(_, staged)| is_listed(staged));
+            let items = items.iter().enumerate().filter(move |(_, staged)| is_listed(staged));
             items.filter_map(move |(position, StagedItem { item, .. })| {
-                let index = match &self.indexes[item.target] {
-                    Some(index) => index.as_ref().ok()?,
-                    None => *named_indexes.get(&self.targets[item.target].name)?,
-                };
-                Some((position, index, item.id.as_ref()?))
+                let index = indexes[item.target].as_ref().or_else(|| other_indexes.get(&item.target))?;
+                Some((position, index.as_ref().ok()?, item.id.as_ref()?))
             })
         };
         let (mut gets, mut documents, mut document_indexes) = (Vec::new(), Vec::new(), HashMap::default());
@@ -167,7 +196,7 @@ impl Staging {
                 documents[document_index].positions.push(position);
             }
         }
-        (gets, documents)
+        Ok((gets, documents))
     }
 
     /// The route pin that the sender must have before the items are sent.
@@ -295,20 +324,10 @@ impl Staging {
             let TargetName { ref name, auto_create } = self.targets[target];
             (name.as_str(), if may_create { auto_create } else { AutoCreate::Never })
         }));
-        if !names.is_empty() {
-            let catalog = request.get_catalog_with_quota()?;
-            let results = request
-                .api
-                .environment
-                .run_with_timeout(WRITE_TIMEOUT, Box::pin(catalog.resolve_write_targets(&names)))
-                .await;
-            let results = results.ok_or_else(|| format_error!(Unavailable, "the catalog did not answer"))?;
-            for ((target, may_create), result) in lookups.into_iter().zip(results) {
-                match result {
-                    Err(error) if error.kind.is_transient() => return Err(error),
-                    Err(_) if !may_create => {}
-                    result => self.indexes[target] = Some(result.map(|target| target.metadata)),
-                }
+        let results = fetch_indexes(request, &names).await?;
+        for ((target, may_create), result) in lookups.into_iter().zip(results) {
+            if may_create || result.is_ok() {
+                self.indexes[target] = Some(result);
             }
         }
         for staged in self.items.iter_mut().filter(|staged| needs_target(staged)) {
