@@ -1,7 +1,7 @@
 # The audit of 0.6.0
 
 A model that wrote none of the product recorded clients of c9a50773 while nodes, zones and stores failed, and ran checkers on the records.
-No acknowledged write was lost, no answer was wrong, and no node crashed. Two rules failed. After that commit, only `dunlin ingest`'s choice of a CSV row's time changed in the product. [The audit of 0.5.0](audit-of-0-5.md) describes the rules.
+No acknowledged write was lost, no answer was wrong, and no node crashed. Two rules failed. Further fixes followed, so the audit was [repeated](#the-repeat). [The audit of 0.5.0](audit-of-0-5.md) describes the rules.
 
 ## Promises and rules
 
@@ -42,6 +42,9 @@ Of 10,000 simulated seeds, with 7.6 million acknowledged writes, none broke a ru
 | Four testers of the fixes | 3 | 1 | 3 | 1 | 6 | 2 | 13 |
 | One tester of the second fixes | 1 | 0 | 2 | 0 | 0 | 1 | 3 |
 | This audit and the seeds | 0 | 0 | 0 | 1 | 2 | 0 | not determined |
+| Three further testers, on 46ae12c2, and CI | 3 | 0 | 10 | 0 | 2 | 4 | 3 |
+| Four testers of their fixes | 3 | 1 | 6 | 0 | 8 | 0 | 17 |
+| The repeated audit | 1 | 0 | 1 | 0 | 0 | 0 | 1 |
 
 The two passes before had found 19 and 22. No pass has yet found nothing. The README lists what remains.
 
@@ -59,3 +62,25 @@ The two passes before had found 19 and 22. No pass has yet found nothing. The RE
 - The independent checker compared no index state in 422 timed-out or partial results.
 - Three scenarios were not drawn: `pause-coordinator`, `cut-node-from-coordinators`, `cut-node-one-way`.
 - Quotas, usage under faults, autoscaling, the command line, shippers, backups, damaged objects, stopped clocks, separate machines and Amazon S3.
+
+## The repeat
+
+Another model audited 4d6bf540 on 16 cores, beside CI. Afterwards the product changed only by the fix of its first find.
+
+| Check, seed | Faults | Requests | Failed rules |
+|---|--:|--:|---|
+| Fault test, 713 | 16 | 124,209 | None; `NoGarbage` passed after 437 s |
+| Fault test, 701, aborted before its final read | 15 | 123,642 | None that could be evaluated |
+| Features, with zones, 702 | 24 | 153,658 | None; `NoGarbage` unfinished |
+| Prefix, API and large requests, 703 | 15 | 122,646 | `RecoveryTarget`: `kill-indexer` 5.7 s and 136 failures, `pause-indexer` 4.5 s, `slow-indexer` 7 failures, `slow-log-prefix` 4,701; `NoGarbage` unfinished |
+| Independent: zones, 210 searchers, three stores and preloaded ids, 706 to 709 | 88 | 156,353 | None |
+| Exact model, 712 and 714 | 45 | 19,009 | Two answers of `_stats` |
+| Deletions of indexes, 140 of them with 503, 710 | 16 | 9,439 | None |
+| Updates under a conditional redaction, four runs | 72 | 19,729 bulks | 122 of 984 documents in the one run whose model did not allow for [the open hole](bugs/condition-reads-other-document-than-stored.md) |
+| Upgrades from five releases: each, 704; chained, 705 | 10 kills with an uncommitted log | 65,116 comparisons | None |
+| Simulator, 2,000 seeds | | 1.49 million acknowledged writes | None |
+
+- **Finds.** An update after a `delete` through an alias [lost a value](bugs/update-loses-value-to-assumed-removal.md), which is fixed. [`_stats` can be old](bugs/deposed-indexer-reports-old-statistics.md).
+- **The prefix run's three cores** were 1 to 6% idle, which probably explains its times. Its `slow-log-prefix` failures match the ejection above.
+- **Not checked,** besides the list above: both overload scenarios. A limit on the disk ended four runs, and two were started again without those scenarios.
+  `NoDeletedRead` passed, but without the calibration load of the run in which it had failed.
