@@ -45,6 +45,7 @@ Of 10,000 simulated seeds, with 7.6 million acknowledged writes, none broke a ru
 | Three further testers, on 46ae12c2, and CI | 3 | 0 | 10 | 0 | 2 | 4 | 3 |
 | Four testers of their fixes | 3 | 1 | 6 | 0 | 8 | 0 | 17 |
 | The repeated audit | 1 | 0 | 1 | 0 | 0 | 0 | 1 |
+| A tester of its fix | 1 | 0 | 0 | 0 | 0 | 0 | 1 |
 
 The two passes before had found 19 and 22. No pass has yet found nothing. The README lists what remains.
 

@@ -32,7 +32,8 @@
 - **Wrong at first.** No pipeline resolves the target of a `delete`, so deletes were not applied, and 80 statuses differed. Matching them by the target's name then missed a `delete` through an alias:
   in the audit, a later update lost a value to a condition on the deleted document (`update_after_delete_through_alias_loses_value.py`). Their targets are now resolved, which costs such a bulk one more read of the catalog.
 - **Rejected, without a run.** Holding an update until the earlier items are written takes one log write for each update of an id. A 429 would stop syslog-ng for good.
-- **Limits.** After a version condition that follows another write of its id,
+- **Limits.** The router resolves a delete's alias again, so if it moves in between, an update can lose a value or get a wrong 404: in 88 of 1,191 bulks with a move every 0.5 s
+  (`moved_alias_mispredicts_delete.py`). Sending the delete to the predicted index is untried. After a version condition that follows another write of its id,
   or an external version for a missing id, the document is unknown, and the update gets 400 as before.
 - **Cost.** Each such update parses its document again. One bulk of 10,000 updates of a small document takes 160 to 200 ms of CPU (0.5.0: 70 ms), and 1,000 updates of 100 KB take
   210 to 240 ms (20 ms). 1,000 updates of 1 MB exceed the request's step limit and get 413. 0.5.0 stored them, and before this fix 999 got 400.
