@@ -577,8 +577,8 @@ async fn empty_cell_makes_no_other_column_the_first() {
 
 #[tokio::test]
 async fn cell_after_empty_ones_dates_a_row_without_another_time() {
-    let text = "Flag,Logged,Message\n,2026-01-02 03:04:05,started";
-    assert_eq!(read_field(text, &["--format=csv"], "@timestamp").await, json!(["2026-01-02T03:04:05Z"]));
+    let text = "Flag,Logged,Message,end_time\n,2026-01-02 03:04:05,started,";
+    assert_eq!(read_field(text, &[], "@timestamp").await, json!(["2026-01-02T03:04:05Z"]));
 }
 
 #[tokio::test]
