@@ -179,6 +179,9 @@ def test_move_with_nodes_left_on_the_retired_store(cluster: Cluster) -> None:
 
     objects = download_objects(cluster.nodes[0])
     slot_keys = [key for key, content in objects.items() if key.startswith("new/log-") and len(content) > 5]
+    # The indexer's next stream can have as many slots, which are empty. Only the first stream has records.
+    stream = max(slot_keys, key=lambda key: len(objects[key])).split("/")[2]
+    slot_keys = [key for key in slot_keys if key.split("/")[2] == stream]
     delete_objects(cluster, max(slot_keys, key=lambda key: key.rpartition("/")[2]))
     assert [cluster.run_command(name).returncode for name in ("verify", "activate")] == [1, 1]
     copy_objects(cluster, "old", "new")
